@@ -11,6 +11,7 @@
 | moves-8 | The restore of such a backup of 0.2.0 | It has the early position, and does not record the stride. | The restore advances to the stored ids within the largest possible stride. |
 | sql-18 | `setval` inside an `INSERT` on adopted servers | An `INSERT` was not scanned for it. | The same `0A000`. |
 | sql-18 | `setval` inside a routine or `DO` block on adopted servers | Only the statement's own tokens were scanned. | The same `0A000` for the bodies that `RoutineEffects` reads (`AdoptedCatalogTest`). An autocommit `DO` now pays for that query too. |
+| clients5-11 | `"setval"(…)`, or a database in the sequence's name, on adopted servers (a model tester of the clients) | Neither form was recognized. | The first is handled like `setval`; the second gets `0A000`. |
 
 **Remaining.** As in sql-3, a routine that only a trigger, view or default reaches is not examined.
 

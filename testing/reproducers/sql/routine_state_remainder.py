@@ -4,12 +4,13 @@ Expected (WP7, SQ1): PostgreSQL's result, or 0A000. A trigger, a string or a com
 and a plain write does not scan the routines (gateway4-2).
 Actual: the other shards do not see the setting, and two transactions hold one lock.
 
---indirect runs the cases in which a trigger or dynamic SQL assigns the setting or takes the lock.
+--indirect runs the cases in which a trigger or dynamic SQL assigns the setting or takes the lock,
+and those that remain of clients5-5 (a partition key) and clients5-6 (the catalog query of a routine).
 """
 
 import sys
 
-from comparison import compare_cases, create_table, execute_all, forbid_refusal, open_connection
+from comparison import compare_cases, create_table, execute_all, execute_text, forbid_refusal, open_connection
 
 ROUTINE_COUNT = 500
 COUNT_JOBS = "SELECT count(*) FROM jobs WHERE id::text = current_setting('app.job', true)"
@@ -41,6 +42,13 @@ def create_schema(connection):
         "CREATE FUNCTION scope_id(id int) RETURNS int LANGUAGE plpgsql SET search_path = pg_catalog"
         " AS $$BEGIN SET LOCAL search_path = public; RETURN id; END$$",
         "CREATE TABLE messages (id int)",
+        "CREATE FUNCTION set_path(path text) RETURNS text RETURN set_config('search_path', path, true)",
+        "CREATE FUNCTION lock_relation(regclass) RETURNS boolean RETURN pg_try_advisory_xact_lock(10)",
+        "CREATE FUNCTION set_commented() RETURNS text LANGUAGE sql"
+        " AS $$SELECT set_config( -- name\n /* 1 */ 'app.commented', '1', true)$$",
+        "CREATE FUNCTION set_quoted() RETURNS text LANGUAGE sql AS 'SELECT set_config($$app.quoted$$, $$1$$, true)'",
+        "CREATE FUNCTION count_columns(name text) RETURNS bigint LANGUAGE sql AS"
+        " $$SELECT count(*) FROM information_schema.columns WHERE table_schema = 'public' AND table_name = name$$",
         "CREATE PROCEDURE keep_lock() LANGUAGE plpgsql AS $$BEGIN PERFORM pg_advisory_lock(7); COMMIT; END$$",
         "CREATE PROCEDURE use_lock() LANGUAGE plpgsql"
         " AS $$BEGIN PERFORM pg_advisory_lock(8); COMMIT; PERFORM pg_advisory_unlock(8); END$$",
@@ -107,6 +115,62 @@ def lock_through_two_rows(connection, url):
     query = "SELECT try_job(id) FROM jobs WHERE day = {}"
     with open_connection(url) as other:
         return [execute_all(connection, "BEGIN", query.format(1)), execute_all(other, "BEGIN", query.format(2))]
+
+
+def lock_on_shard_of_partition(connection, url):
+    execute_all(connection, "BEGIN", "SELECT lock_relation('jobs_1'::regclass)")
+    return is_lock_free(url, 10)
+
+
+def unlock_in_sharded_statement(connection, url):
+    execute_all(connection, "SELECT pg_advisory_lock(11)", "SELECT pg_advisory_unlock(11) FROM jobs WHERE day = 1")
+    return is_lock_free(url, 11)
+
+
+@forbid_refusal
+def read_settings_of_other_spellings(connection, _):
+    return [count_after(connection, f"SELECT set_{name}()", f"app.{name}") for name in ("commented", "quoted")]
+
+
+@forbid_refusal
+def read_setting_of_created_table(connection, _):
+    return count_after(connection, "CREATE TABLE results AS SELECT set_job(1)")
+
+
+@forbid_refusal
+def read_search_path_of_routine(connection, _):
+    query = "SELECT current_schema, count(*) FROM jobs"
+    results = [execute_all(connection, "BEGIN", "SELECT double_id(1)", "SHOW search_path")]
+    for path in ("'information_schema, public'", "'information_schema, ' || current_setting('search_path')"):
+        results.append(execute_all(connection, "SAVEPOINT initial", f"SELECT set_path({path})", query))
+        results.append(execute_all(connection, "ROLLBACK TO initial", query))
+    results.append(execute_all(connection, "SELECT set_path('public')", "SHOW search_path"))
+    return results, execute_all(connection, "COMMIT", "SHOW search_path")
+
+
+def read_search_path_of_block(connection, _):
+    return execute_all(connection, "BEGIN", "DO $$BEGIN SET LOCAL search_path = public; END$$", "SHOW search_path")
+
+
+def read_setting_of_partition_key(connection, _):
+    return count_after(connection, "INSERT INTO notes VALUES (set_job(1)::int, 1)")
+
+
+def read_catalog_for_constant(connection, _):
+    return execute_all(connection, "SELECT count_columns('jobs')")
+
+
+def read_catalog_for_parameter(connection, _):
+    return execute_text(connection, "SELECT count_columns($1)", "jobs_1")
+
+
+@forbid_refusal
+def read_catalog_for_unsharded_table(connection, _):
+    return execute_all(connection, "SELECT count_columns('messages'), 'jobs'")
+
+
+def read_catalog_for_computed_name(connection, _):
+    return execute_all(connection, "SELECT count_columns('jo' || 'bs')")
 
 
 def lock_in_sharded_trigger(connection, url):
@@ -180,6 +244,14 @@ DIRECT_CASES = [
     read_computed_setting_on_its_shard,
     read_setting_of_one_shard,
     read_setting_of_several_shards,
+    read_settings_of_other_spellings,
+    read_setting_of_created_table,
+    read_search_path_of_routine,
+    read_catalog_for_constant,
+    read_catalog_for_parameter,
+    read_catalog_for_unsharded_table,
+    lock_on_shard_of_partition,
+    unlock_in_sharded_statement,
     lock_through_two_rows,
     lock_in_autocommit_block,
     lock_in_committing_procedure,
@@ -190,6 +262,9 @@ DIRECT_CASES = [
 ]
 INDIRECT_CASES = [
     read_setting_of_dynamic_sql,
+    read_setting_of_partition_key,
+    read_search_path_of_block,
+    read_catalog_for_computed_name,
     read_settings_of_triggers,
     read_setting_of_copy,
     lock_in_sharded_trigger,

@@ -65,6 +65,9 @@ public final class LinkProtocol {
   /** Session link: keeps one PostgreSQL connection until the link closes. No response. */
   public static final byte PIN = 'p';
 
+  /** Session link: revokes {@link #PIN}. An agent of release 0.2.0 closes the link instead. */
+  public static final byte UNPIN = 'u';
+
   /** Session link: template, portal name, row limit, bindings. */
   public static final byte EXECUTE = 'E';
 

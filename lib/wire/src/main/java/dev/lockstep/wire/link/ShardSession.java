@@ -59,6 +59,7 @@ public final class ShardSession implements AutoCloseable {
   private boolean closedWhileIdle;
 
   private boolean reusable = true;
+  private boolean pinned;
   private boolean noticesMuted;
 
   /** The statements to send before the agent has released its barrier and its reservation. */
@@ -223,8 +224,16 @@ public final class ShardSession implements AutoCloseable {
 
   /** Keeps one PostgreSQL connection, with its session state, until this session closes. */
   public void pinConnection() {
-    reusable = false;
+    pinned = true;
     writer.writeEmptyMessage(LinkProtocol.PIN);
+  }
+
+  /** Returns the connection of {@link #pinConnection} to its pool, without its session state. */
+  public void unpinConnection() {
+    unsentStatementCount = 1;
+    writer.beginMessage(LinkProtocol.UNPIN);
+    sendRequest().awaitCompletion();
+    pinned = false;
   }
 
   /** Closes the session with its link, so that the shard resolves its prepared transaction. */
@@ -387,7 +396,11 @@ public final class ShardSession implements AutoCloseable {
     }
     link.releaseSessionLink(
         lease,
-        !retired.getAndSet(true) && reusable && !inTransaction && pendingResponses.isEmpty());
+        !retired.getAndSet(true)
+            && reusable
+            && !pinned
+            && !inTransaction
+            && pendingResponses.isEmpty());
     if (!pendingResponses.isEmpty()) {
       Thread.startVirtualThread(() -> link.sendCancel(connection.linkId()));
     }

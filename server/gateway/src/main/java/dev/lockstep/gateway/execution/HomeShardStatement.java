@@ -4,7 +4,6 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.DoBlocks;
-import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.BoundStatement;
@@ -72,8 +71,14 @@ record HomeShardStatement(Session session, BoundStatement statement, int rowLimi
         getParticipants().getSession(Session.HOME_SHARD_ID, false), statement);
   }
 
+  /** Returns whether the statement is DO or CALL, or creates a relation from a query. */
   private boolean isInvocation() {
-    return Lexer.readFirstToken(statement.template().sql()).isAnyWord(Set.of("do", "call"));
+    TokenRange tokens = TokenRange.tokenize(statement.template().sql());
+    return tokens.get(0).isAnyWord(Set.of("do", "call"))
+        || (tokens.get(0).isWord("create")
+            && (tokens.slice(1, 3).containsKeywords("table")
+                || tokens.get(1).isWord("materialized"))
+            && tokens.findTopLevel(index -> tokens.get(index).isWord("as")) < tokens.size());
   }
 
   /**

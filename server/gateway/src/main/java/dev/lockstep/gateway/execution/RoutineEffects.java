@@ -1,13 +1,18 @@
 package dev.lockstep.gateway.execution;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.function.BuiltInFunctions;
+import dev.lockstep.sql.query.Calls;
+import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.sql.tree.Node;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.Message;
@@ -37,7 +42,9 @@ final class RoutineEffects {
     COMPUTED_SETTING,
     LOCK,
     SESSION_LOCK,
-    UNLOCK
+    UNLOCK,
+    /** It reads a catalog in which a shard lacks the sharded tables or some of their partitions. */
+    CATALOG_READ
   }
 
   /** {@code schema} is empty if the call is unqualified. */
@@ -46,6 +53,8 @@ final class RoutineEffects {
   /** PostgreSQL restores {@code restoredSettings}, those of the SET clause, on return. */
   private record Body(String source, List<String> restoredSettings) {}
 
+  private static final Set<String> PARTIAL_CATALOGS =
+      Set.of("information_schema", "pg_indexes", "pg_inherits", "pg_tables", "to_regclass");
   private static final Pattern LOCK_FUNCTION =
       Pattern.compile("pg_(try_)?advisory_(xact_)?lock(_shared)?");
 
@@ -88,6 +97,24 @@ final class RoutineEffects {
     return calls;
   }
 
+  /**
+   * Returns the strings and parameter values that {@code query} passes to user-defined routines.
+   */
+  static Set<String> findTextArguments(TokenRange query, List<Parameter> parameters) {
+    Set<String> texts = new HashSet<>();
+    for (Node call : Calls.findCalls(ParsedQuery.parseQuery(query).tree())) {
+      for (Token token : Calls.isUnknown(call) ? call.getTokens().asList() : List.<Token>of()) {
+        if (token.kind() == Token.Kind.STRING) {
+          texts.add(token.value());
+        } else if (token.kind() == Token.Kind.PARAMETER) {
+          byte[] value = parameters.get(ParameterMapper.parseNumber(token) - 1).value();
+          texts.add(value == null ? "" : new String(value, UTF_8));
+        }
+      }
+    }
+    return texts;
+  }
+
   /** Returns the effects of {@code code} without those of the routines that it calls. */
   static Set<Effect> findOwnEffects(TokenRange code, List<String> restoredSettings) {
     Set<Effect> effects = EnumSet.noneOf(Effect.class);
@@ -100,6 +127,8 @@ final class RoutineEffects {
         }
       } else if (function.startsWith("pg_advisory_unlock")) {
         effects.add(Effect.UNLOCK);
+      } else if (code.get(index).isAnyWord(PARTIAL_CATALOGS)) {
+        effects.add(Effect.CATALOG_READ);
       } else if (function.equals("set_config")) {
         TokenRange arguments = code.getGroupContent(index + 1);
         Token name = arguments.get(0);

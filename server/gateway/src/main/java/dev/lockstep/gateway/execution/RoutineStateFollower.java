@@ -1,22 +1,31 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.Session;
+import dev.lockstep.gateway.session.SessionSettings;
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.SearchPath;
+import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Makes the local settings and session-level advisory locks that routines have left on one shard's
  * connection the client's own.
  */
 record RoutineStateFollower(Session session, ShardSession shardSession) {
+  private static final String SEARCH_PATH = "search_path";
+
   /**
    * PostgreSQL does not list custom settings, so the names come from the statement, $1, and from
    * all routines. The excluded ones differ between the client and a shard by design. A row without
@@ -37,15 +46,44 @@ record RoutineStateFollower(Session session, ShardSession shardSession) {
         FROM pg_catalog.pg_proc, call WHERE oid >= 16384 AND strpos(prosqlbody::text, pattern) > 0
       ), setting(name) AS (
         SELECT DISTINCT regexp_replace(lower(captures[1]), '[\\s"]', '', 'g') FROM code, regexp_matches(text,
-          '(?:\\mset_config\\s*\\(\\s*''+|\\mset\\s+local\\s+)(time\\s+zone|[\\w."]+)', 'gi') captures
+          '(?:\\mset_config\\s*\\((?:\\s|--[^\\n]*\\n|/\\*[^*]*\\*/)*(?:e?''+|\\$\\w*\\$)|\\mset\\s+local\\s+)(time\\s+zone|[\\w."]+)', 'gi') captures
       )
       SELECT name, current_setting(name, true) FROM setting
-      WHERE name !~ '^(role|seed|search_path|client_\\w+|session_\\w+|transaction_\\w+|synchronous_commit|lockstep\\..*)$'
+      WHERE name !~ '^(role|seed|client_\\w+|session_\\w+|transaction_\\w+|synchronous_commit|lockstep\\..*)$'
         AND (name ~ '\\.' OR name IN (SELECT lower(name) FROM pg_catalog.pg_settings WHERE source = 'session'))
       UNION ALL
       SELECT NULL, NULL WHERE CASE WHEN EXISTS (SELECT FROM code WHERE text ~* 'advisory_lock') THEN EXISTS (
         SELECT FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory') END
       """;
+
+  /** Returns the client's form of {@code shardPath}, or empty if the client has that path. */
+  private Optional<String> findChangedPath(String shardPath) {
+    List<String> schemas = listClientSchemas(shardPath);
+    String clientPath =
+        session.getSettings().getOrDefault(SEARCH_PATH, SessionSettings.DEFAULT_SEARCH_PATH);
+    if (schemas.equals(listClientSchemas(clientPath))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        schemas.equals(SearchPath.parseSchemas(shardPath))
+            ? shardPath
+            : Sql.joinIdentifiers(schemas));
+  }
+
+  /** Omits the namespaces of the sharded tables, which the agent inserts after public. */
+  private List<String> listClientSchemas(String path) {
+    List<Table> tables = session.getServices().statements().getRouter().getCatalog().tables();
+    List<String> schemas = new ArrayList<>();
+    for (String schema : SearchPath.parseSchemas(path)) {
+      if (schemas.isEmpty()
+          || !schemas.getLast().equals("public")
+          || !(NameResolver.isInternalNamespace(schema)
+              || tables.stream().anyMatch(table -> table.getNamespace().equals(schema)))) {
+        schemas.add(schema);
+      }
+    }
+    return schemas;
+  }
 
   /** Must follow the statement {@code sql}. Does nothing if that has committed already. */
   void adoptState(String sql) {
@@ -62,12 +100,14 @@ record RoutineStateFollower(Session session, ShardSession shardSession) {
       String value = DataRows.decodeText(row, 1);
       if (name == null) {
         holdsLock = true;
+      } else if (name.equals(SEARCH_PATH) && value != null) {
+        findChangedPath(value).ifPresent(path -> changedValues.put(name, path));
       } else if (value != null && !value.equals(session.getSettings().getOrDefault(name, ""))) {
         changedValues.put(name, value);
       }
     }
     if (holdsLock && shardSession.getShardId() == Session.HOME_SHARD_ID) {
-      session.pinShardSession(shardSession);
+      session.getTransaction().getParticipants().pinProvisionally(shardSession);
     }
     if (!changedValues.isEmpty() && !session.getTransaction().isSingleStatement()) {
       changedValues.forEach((name, value) -> session.assignSetting(name, value, true));

@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.execution.RoutineEffects.Call;
 import dev.lockstep.gateway.execution.RoutineEffects.Effect;
 import dev.lockstep.gateway.routing.PlannedQuery;
@@ -7,6 +9,7 @@ import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.ObjectModification;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.route.QueryPlan;
@@ -17,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,18 +59,41 @@ final class RoutineStateGuard {
 
   /** Returns whether the query's routines can change the session's state on {@code shardId}. */
   boolean checkQuery(Execution execution, PlannedQuery query, int shardId, boolean isSingleShard) {
+    QueryPlan plan = query.plan();
+    boolean usesRows = !plan.getTables().isEmpty() && !plan.readsOnlyCatalog();
+    boolean isSharded = usesRows || (plan.readsOnlyCatalog() && shardId != Session.HOME_SHARD_ID);
+    if (isSharded && execution.getTraits().releasesAdvisoryLock()) {
+      checkShardedStatement(Set.of(Effect.UNLOCK), isSingleShard);
+    }
     if (!execution.getTraits().callsUserRoutine()) {
       return false;
     }
-    Set<Call> calls =
-        RoutineEffects.findCalls(TokenRange.tokenize(execution.statement().getStatement().sql()));
-    Set<Effect> effects = getEffects(shardId, isSingleShard, calls);
-    QueryPlan plan = query.plan();
-    if (!plan.getTables().isEmpty() && !plan.readsOnlyCatalog()) {
+    TokenRange tokens = TokenRange.tokenize(execution.statement().getStatement().sql());
+    Set<Effect> effects = getEffects(shardId, isSingleShard, RoutineEffects.findCalls(tokens));
+    if (isSharded) {
       checkShardedStatement(effects, isSingleShard);
     }
+    if (!usesRows && effects.contains(Effect.CATALOG_READ)) {
+      checkNoShardedName(tokens, execution.parameters());
+    }
     markComputedSetting(effects);
-    return !effects.isEmpty();
+    return effects.stream().anyMatch(effect -> effect != Effect.CATALOG_READ);
+  }
+
+  /** An adopted table has its own name in the catalog of each server. */
+  private void checkNoShardedName(TokenRange tokens, List<Parameter> parameters) {
+    Set<String> names = RoutineEffects.findTextArguments(tokens, parameters);
+    for (Table table : session.getServices().statements().getRouter().getCatalog().tables()) {
+      if (!table.isAdopted()
+          && Stream.concat(
+                  Stream.of(table.name()), table.partitions().stream().map(Partition::name))
+              .anyMatch(name -> names.contains(name) || names.contains("public." + name))) {
+        throw SqlException.createUnsupported(
+            "a routine of this statement reads the catalog of one shard, which does not describe sharded table \"%s\""
+                .formatted(table.name()),
+            "Send the routine's catalog query as a statement.");
+      }
+    }
   }
 
   /** Must precede the DO or CALL {@code statement}. */
@@ -103,6 +130,10 @@ final class RoutineStateGuard {
       throw SqlException.createUnsupported(
           "a statement on a sharded table cannot call a routine that takes an advisory lock",
           "Take the lock in a separate statement.");
+    } else if (effects.contains(Effect.UNLOCK)) {
+      throw SqlException.createUnsupported(
+          "a statement on a sharded table cannot release an advisory lock",
+          "Release the lock in a separate statement.");
     } else if (effects.contains(isSingleShard ? Effect.COMPUTED_SETTING : Effect.SETTING)) {
       throw SqlException.createUnsupported(
           "a routine of this statement changes a setting on one shard only",

@@ -1,15 +1,21 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SearchPath;
 import dev.lockstep.sql.SequenceDdl;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenCursor;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Message;
 import java.util.List;
@@ -26,7 +32,7 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
 
   private static int findNextCall(TokenRange tokens, int startIndex) {
     for (int index = startIndex; index < tokens.size(); index++) {
-      if (tokens.get(index).isWord("setval") && tokens.get(index + 1).isSymbol("(")) {
+      if (tokens.get(index).value().equals("setval") && Expressions.isCall(tokens, index)) {
         return index + 1;
       }
     }
@@ -145,7 +151,62 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
 
   /** Returns empty unless {@code statement} is DDL on a sharded sequence. */
   Optional<Result> executeIfSharded(Statement.Utility statement) {
-    return restartIfSharded(statement).or(() -> enqueueIfSharded(statement));
+    return restartIfSharded(statement)
+        .or(() -> createIfSharded(statement))
+        .or(() -> enqueueIfSharded(statement));
+  }
+
+  /**
+   * Returns empty unless {@code statement} creates a sequence with the name of a sharded one. Shard
+   * 0 has that in another namespace, so it would create a second one, which then hides the first.
+   */
+  private Optional<Result> createIfSharded(Statement.Utility statement) {
+    TokenCursor cursor = new TokenCursor(statement.tokens());
+    if (session.getServices().shards().hasExternalShards()
+        || !(cursor.acceptWords("create", "sequence")
+            || cursor.acceptWords("create", "unlogged", "sequence"))) {
+      return Optional.empty();
+    }
+    boolean ifNotExists = cursor.acceptWords("if", "not", "exists");
+    QualifiedName name = cursor.readName();
+    if (!isCreatedInPublic(name)
+        || ShardedSequence.findSequence(session, "public." + Sql.quoteIdentifier(name.name()))
+            .isEmpty()) {
+      return Optional.empty();
+    } else if (mayBeDropped(name.name())) {
+      if (ifNotExists) {
+        throw SqlException.createUnsupported(
+            "DDL that may drop sequence \"%s\" waits for COMMIT".formatted(name.name()),
+            "Omit IF NOT EXISTS, or create the sequence in a later transaction.");
+      }
+      return Optional.empty();
+    }
+    String message = "relation \"" + name.name() + "\" already exists";
+    if (!ifNotExists) {
+      throw new SqlException(SqlState.DUPLICATE_TABLE, message, null);
+    }
+    session.sendNotice("NOTICE", SqlState.DUPLICATE_TABLE, message + ", skipping");
+    return Optional.of(BufferedResult.ofTag("CREATE SEQUENCE"));
+  }
+
+  private boolean isCreatedInPublic(QualifiedName name) {
+    return name.schema() != null
+        ? name.isInPublicSchema()
+        : SearchPath.parseSchemas(session.getSettings().getOrDefault("search_path", "public"))
+            .stream()
+            .filter(schema -> !schema.equals("$user"))
+            .limit(1)
+            .anyMatch("public"::equals);
+  }
+
+  /** Returns whether a queued DROP names {@code sequence} or, by its prefix, its table. */
+  private boolean mayBeDropped(String sequence) {
+    return session.getTransaction().getSchemaStatements().stream()
+        .map(queued -> Lexer.tokenize(queued.sql()))
+        .filter(tokens -> tokens.stream().anyMatch(token -> token.isWord("drop")))
+        .flatMap(List::stream)
+        .anyMatch(
+            token -> token.isIdentifier() && (sequence + "_").startsWith(token.value() + "_"));
   }
 
   private Optional<Result> enqueueIfSharded(Statement.Utility statement) {

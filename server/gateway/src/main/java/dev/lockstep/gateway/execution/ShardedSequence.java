@@ -24,6 +24,13 @@ record ShardedSequence(Session session, String schema, String name) {
   /** Resolves a regclass text, also to a sequence of queued DDL; empty for any other relation. */
   static Optional<ShardedSequence> findSequence(Session session, String relationName) {
     List<Token> tokens = Lexer.tokenize(relationName);
+    // Shard 0 would accept the name of its database, and use only its own sequence.
+    if (tokens.size() == 5
+        && findSequence(session, relationName.substring(tokens.get(2).start())).isPresent()) {
+      throw SqlException.createUnsupported(
+          "the name %s of a sharded sequence cannot include a database".formatted(relationName),
+          "Omit the database.");
+    }
     boolean qualified = tokens.size() == 3 && tokens.get(1).isSymbol(".");
     if (tokens.size() != 1 && !qualified) {
       return Optional.empty();

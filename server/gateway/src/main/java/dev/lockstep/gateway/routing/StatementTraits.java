@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
  * @param locksExistingRows whether it has FOR UPDATE, FOR SHARE, ON CONFLICT, UPDATE or DELETE
  * @param takesAdvisoryLock whether it takes any advisory lock
  * @param takesSessionLock whether it takes an advisory lock that outlives the transaction
+ * @param releasesAdvisoryLock whether it calls an unlock function
  * @param readsSequenceState whether it calls lastval or currval
  * @param callsNextval whether it calls nextval
  * @param readsAccessMode whether it can read transaction_read_only, which an autocommit read sets
@@ -38,13 +39,14 @@ public record StatementTraits(
     boolean returnsRows,
     boolean takesAdvisoryLock,
     boolean takesSessionLock,
+    boolean releasesAdvisoryLock,
     boolean readsSequenceState,
     boolean callsNextval,
     boolean readsAccessMode,
     List<TokenRange> setConfigCalls) {
   static final StatementTraits NONE =
       new StatementTraits(
-          false, false, false, false, false, false, false, false, false, false, List.of());
+          false, false, false, false, false, false, false, false, false, false, false, List.of());
 
   /** STABLE functions that assign a transaction id or run queries. */
   private static final Pattern STATEFUL_FUNCTION =
@@ -69,6 +71,7 @@ public record StatementTraits(
     boolean callsUserRoutine = false;
     boolean takesAdvisoryLock = false;
     boolean takesSessionLock = false;
+    boolean releasesAdvisoryLock = false;
     boolean readsSequenceState = false;
     boolean callsNextval = false;
     List<TokenRange> setConfigCalls = new ArrayList<>();
@@ -80,6 +83,7 @@ public record StatementTraits(
         boolean isLock = LOCK_FUNCTION.matcher(name).matches();
         takesAdvisoryLock |= isLock;
         takesSessionLock |= isLock && !name.contains("xact");
+        releasesAdvisoryLock |= name.startsWith("pg_advisory_unlock");
         readsSequenceState |= name.equals("lastval") || name.equals("currval");
         callsNextval |= name.equals("nextval");
         if (name.equals("set_config")) {
@@ -109,6 +113,7 @@ public record StatementTraits(
             || tree.hasKind(NodeKind.MERGE),
         takesAdvisoryLock,
         takesSessionLock,
+        releasesAdvisoryLock,
         readsSequenceState,
         callsNextval,
         query.getCommand() == Command.SELECT

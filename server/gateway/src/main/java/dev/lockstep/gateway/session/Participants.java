@@ -62,6 +62,10 @@ public final class Participants {
   private static final String ACCESS_MODE_SAVEPOINT =
       "SAVEPOINT \"lockstep_" + UUID.randomUUID() + "\"";
 
+  private static final String FIND_ADVISORY_LOCKS =
+      "SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND locktype ="
+          + " 'advisory'";
+
   private final Session session;
   private final LostPartitions lostPartitions;
   private final Map<Integer, Participant> participants = new TreeMap<>();
@@ -73,6 +77,7 @@ public final class Participants {
   private int attemptWriteCount;
   private boolean attemptUndoable = true;
   private boolean writesPrepared;
+  private boolean pinProvisional;
 
   Participants(Session session) {
     this.session = session;
@@ -214,6 +219,15 @@ public final class Participants {
   /** Returns whether the transaction is open on a shard, and so can hold table locks there. */
   public boolean hasBegun(int shardId) {
     return hasJoined(shardId) && isInTransaction(shardId);
+  }
+
+  /**
+   * Pins {@code shardSession} for an advisory lock whose level is unknown. The pin ends with the
+   * transaction unless a lock remains.
+   */
+  public void pinProvisionally(ShardSession shardSession) {
+    pinProvisional |= session.getPinnedSession() == null;
+    session.pinShardSession(shardSession);
   }
 
   /** Returns whether the client holds a session on the shard for its advisory locks. */
@@ -490,6 +504,26 @@ public final class Participants {
           .filter(shardSession -> !shardSession.equals(pinned))
           .forEach(ShardSession::close);
     }
+    if (pinProvisional && pinned != null && !hasJoined(pinned.getShardId()) && !writesPrepared) {
+      pinProvisional = false;
+      if (tryUnpinSession(pinned)) {
+        session.closePinnedSession();
+      }
+    }
+  }
+
+  /** Returns false if {@code pinned}, whose transaction has ended, may hold an advisory lock. */
+  private static boolean tryUnpinSession(ShardSession pinned) {
+    boolean isUnlocked = false;
+    try {
+      isUnlocked = pinned.executeSql(FIND_ADVISORY_LOCKS).awaitCompletion().equals("SELECT 0");
+      if (isUnlocked) {
+        pinned.unpinConnection();
+      }
+    } catch (LinkException | PostgresException ignored) {
+      // The transaction's outcome stands. Closing the link also releases the connection.
+    }
+    return isUnlocked;
   }
 
   private static void awaitRelease(Response response) {

@@ -176,6 +176,10 @@ public final class GatedSession implements AutoCloseable {
     pinned = true;
   }
 
+  void unpinConnection() {
+    pinned = false;
+  }
+
   ConnectionLease acquireLease() throws IOException, InterruptedException {
     return acquireLease(ConnectionPool.ACQUIRE_TIMEOUT);
   }

@@ -196,6 +196,10 @@ public final class SessionLinkHandler {
   /** Returns the connection whose response must be relayed, or null if the response is complete. */
   private @Nullable BackendConnection sendRequest(Message request)
       throws IOException, InterruptedException {
+    if (request.type() == LinkProtocol.UNPIN) {
+      session.unpinConnection();
+      return null;
+    }
     PayloadReader payload = request.openPayload();
     if (request.type() == LinkProtocol.END_TRANSACTION) {
       endTransaction(

@@ -327,6 +327,55 @@ class QueryDifferentialTest {
   }
 
   @Test
+  void reservesNoConnectionForATransactionLevelLock() throws Exception {
+    compareStatements(
+        "CREATE FUNCTION claim_job(id int) RETURNS boolean RETURN pg_try_advisory_xact_lock(id)",
+        "CREATE FUNCTION keep_job(id int) RETURNS boolean RETURN pg_try_advisory_lock(id)");
+    List<Connection> clients = new ArrayList<>();
+    try (Connection holder = FIXTURE.getGateway().openConnection(Map.of())) {
+      Jdbc.execute(holder, "SELECT claim_job(7001), keep_job(7002)");
+      // That exceeds the connections of shard 0.
+      while (clients.size() < 170) {
+        clients.add(FIXTURE.getGateway().openConnection(Map.of()));
+        boolean isClaimed =
+            Jdbc.queryOne(
+                clients.getLast(),
+                "SELECT claim_job(7001) AND NOT claim_job(7002)",
+                row -> row.getBoolean(1));
+        assertThat(isClaimed).isTrue();
+      }
+    } finally {
+      for (Connection client : clients) {
+        client.close();
+      }
+      compareStatements("DROP FUNCTION claim_job, keep_job");
+    }
+  }
+
+  @Test
+  void findsTheSequenceOfAShardedTableWhenCreatingOne() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(
+          session,
+          "CREATE TABLE receipts (day int, id serial, PRIMARY KEY (day, id)) PARTITION BY RANGE"
+              + " (day)",
+          "CREATE TABLE receipts_0 PARTITION OF receipts FOR VALUES FROM (0) TO (1)",
+          "CREATE SEQUENCE IF NOT EXISTS receipts_id_seq",
+          "CREATE UNLOGGED SEQUENCE IF NOT EXISTS public.receipts_id_seq",
+          "SELECT setval('receipts_id_seq', 100)",
+          "INSERT INTO receipts VALUES (0) RETURNING id > 100");
+      assertThat(session.compareSql("CREATE SEQUENCE receipts_id_seq")).isFalse();
+      executeAll(
+          session,
+          "BEGIN",
+          "DROP TABLE receipts",
+          "CREATE SEQUENCE receipts_id_seq",
+          "COMMIT",
+          "DROP SEQUENCE receipts_id_seq");
+    }
+  }
+
+  @Test
   void followsTheSettingOfAView() throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       executeAll(
