@@ -21,6 +21,7 @@ partition can have its own default. The rows of such a COPY are now limited to 3
 **Remainder.** The shard's clock still applies to a cast of a text column or binary parameter, to a composite in COPY data, to `'now'` in the data of a COPY
 into one partition, and to the defaults of COPY with `HEADER MATCH`, the `DEFAULT` marker or another type.
 A session cannot set its transaction's start, so a value that only the shard sees cannot be replaced.
+Wrapping each cast in a `CASE` that tests for `'now'` was tried in SQL and rejected: an index on `(at::date)` no longer matched the query.
 `QueryDifferentialTest.givesACastOfAColumnTheTransactionTime` is expected to fail.
 
 **Cost.** One refusal, and a scan of each COPY row of a table with a time column.
