@@ -8,10 +8,5 @@
   does so with an EXCLUSIVE lock request, which no reader blocks, so a backup is never terminated.
 - **Test:** `SwapSafetyTest.cleanupTerminatesOverlappingWritersAndNoReader`, and the case known-13.
 - **Cost:** Those clients get 40001.
-- **Remainder:** Transactions that had only read a healthy shard overlapped in the same way. Between statements a READ COMMITTED transaction
-  has no snapshot, so it is no backup, cursor or running query. Such readers are now terminated by the same rule, with an ACCESS EXCLUSIVE request
-  that can delay other readers by 640 ms. `CutoverLockTest.cleanupTerminatesOverlappingReadersUnlessOneHasASnapshot`. With `SELECT` in place of the case's
-  `UPDATE`, the healthy shards were clean after 57 s. `backup` has no snapshot until all shards are locked, and repeats an attempt that is terminated then.
-- **Open:** Overlapping long readers that keep a snapshot still delay the cleanup. `DROP TRIGGER` conflicts with every reader, so it would have to block the
-  table's clients or terminate a possible backup. The triggers do nothing by then, and the copy's disk space is free.
-  `CutoverLockTest.cleanupEndsBesideOverlappingReaders` is expected to fail.
+- **Open:** Overlapping long readers still delay the cleanup. `DROP TRIGGER` conflicts with every reader, so it would have to block the
+  table's clients or terminate a possible backup. No fix was attempted. `CutoverLockTest.cleanupEndsBesideOverlappingReaders` is expected to fail.

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
  * @param modes its locks on the table, by their names in pg_locks
  * @param idleTime zero while it runs a statement
  * @param blocksWaiter whether the backend that the query named waits for it, on any relation
- * @param hasSnapshot false only between the statements of a transaction that keeps no snapshot
  */
 public record LockHolder(
     String transactionId,
@@ -24,8 +23,7 @@ public record LockHolder(
     List<String> modes,
     Duration age,
     Duration idleTime,
-    boolean blocksWaiter,
-    boolean hasSnapshot) {
+    boolean blocksWaiter) {
   /** Determines whether and how the agent can end the transaction. */
   public enum Kind {
     /** The only kind that a {@link LockPolicy} terminates. */
@@ -103,7 +101,7 @@ public record LockHolder(
         coalesce(modes, '{}') AS modes,
         extract(epoch FROM clock_timestamp() - xact_start) * 1000,
         CASE WHEN state <> 'active' THEN extract(epoch FROM clock_timestamp() - state_change) * 1000 END,
-        pid IN (TABLE blocking), backend_xmin IS NOT NULL
+        pid IN (TABLE blocking)
       FROM holders LEFT JOIN pg_stat_activity USING (pid) ORDER BY xact_start
       """;
 
@@ -136,8 +134,7 @@ public record LockHolder(
                 VerbatimSql.getStrings(row, "modes"),
                 Duration.ofMillis((long) row.getDouble(5)),
                 Duration.ofMillis((long) row.getDouble(6)),
-                row.getBoolean(7),
-                row.getBoolean(8)),
+                row.getBoolean(7)),
         waiterPid,
         table,
         table);
@@ -157,11 +154,6 @@ public record LockHolder(
 
   public boolean isAutovacuum() {
     return kind == Kind.AUTOVACUUM || kind == Kind.WRAPAROUND_VACUUM;
-  }
-
-  /** Returns whether it only reads the table, and may be a running query, a cursor or a backup. */
-  public boolean isSnapshotReader() {
-    return hasSnapshot && !conflictsWith("EXCLUSIVE");
   }
 
   public boolean conflictsWith(String requestedMode) {

@@ -9,15 +9,9 @@ import java.time.Duration;
  * @param minTransactionAge the final attempt spares a younger transaction
  * @param minIdleTime it terminates a transaction that has run no statement for this long
  * @param statementGrace it terminates any other transaction after waiting for this long
- * @param sparesSnapshotReaders it terminates no {@linkplain LockHolder#isSnapshotReader reader with
- *     a snapshot}
  */
 public record LockPolicy(
-    Duration grace,
-    Duration minTransactionAge,
-    Duration minIdleTime,
-    Duration statementGrace,
-    boolean sparesSnapshotReaders) {
+    Duration grace, Duration minTransactionAge, Duration minIdleTime, Duration statementGrace) {
   /** A younger transaction may be an ordinary write on a saturated server. */
   public static final Duration LONG_TRANSACTION_AGE = Duration.ofMillis(500);
 
@@ -37,25 +31,14 @@ public record LockPolicy(
   public static final LockPolicy TERMINATE_IDLE =
       new LockPolicy(Duration.ZERO, Duration.ZERO, Duration.ofSeconds(3), UNLIMITED);
 
-  public LockPolicy(
-      Duration grace, Duration minTransactionAge, Duration minIdleTime, Duration statementGrace) {
-    this(grace, minTransactionAge, minIdleTime, statementGrace, false);
-  }
-
   /** Retries during {@code grace}, and then terminates the long transactions that block it. */
   public static LockPolicy terminateAfter(Duration grace) {
     return new LockPolicy(grace, LONG_TRANSACTION_AGE, Duration.ZERO, Duration.ZERO);
   }
 
-  /** Returns this policy with {@code sparesSnapshotReaders} set. */
-  public LockPolicy excludeSnapshotReaders() {
-    return new LockPolicy(grace, minTransactionAge, minIdleTime, statementGrace, true);
-  }
-
   /** Returns whether the final attempt terminates {@code holder} after {@code waitTime}. */
   boolean terminatesHolder(LockHolder holder, Duration waitTime) {
     return holder.kind() == LockHolder.Kind.CLIENT
-        && !(sparesSnapshotReaders && holder.isSnapshotReader())
         // Without pg_read_all_stats the age reads as zero, and the wait is its lower bound.
         && (holder.age().compareTo(minTransactionAge) >= 0
             || (holder.age().isZero() && waitTime.compareTo(minTransactionAge) >= 0))

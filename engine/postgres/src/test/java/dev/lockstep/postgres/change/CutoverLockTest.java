@@ -90,41 +90,11 @@ class CutoverLockTest extends CutoverTestBase {
       reader = successor;
     }
     Thread.sleep(2_000);
-    // The fourth attempt would terminate writers, and readers without a snapshot.
+    // The fourth attempt would terminate writers.
     OpenBug.expectFailure(
-        "known-13: overlapping long readers with snapshots delay the cleanup without limit",
+        "known-13: overlapping long readers delay the cleanup without limit",
         "55P03",
         change::cleanUp);
-  }
-
-  @Test
-  void cleanupTerminatesOverlappingReadersUnlessOneHasASnapshot() throws Exception {
-    ChangeExecution change = table.buildChange(DDL);
-    change.abort(NO_HOOK);
-    // SET closes the portal, which releases the snapshot.
-    String read = "SELECT count(*) FROM t; SET LOCAL jit = off";
-    Connection reader = table.openTransaction(read);
-    for (int generation = 0; generation < 2; generation++) {
-      Thread.sleep(2_000);
-      assertThatThrownBy(change::cleanUp).hasFieldOrPropertyWithValue("SQLState", "55P03");
-      Connection successor = table.openTransaction(read);
-      reader.commit();
-      reader = successor;
-    }
-    Connection backup =
-        table.openTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; " + read);
-    Thread.sleep(600);
-    assertThatThrownBy(change::cleanUp).hasFieldOrPropertyWithValue("SQLState", "55P03");
-    backup.commit();
-
-    // A slow attempt can leave the reader too old to count as recurring, so it is replaced.
-    Connection lastReader = table.openTransaction(read);
-    reader.commit();
-    Thread.sleep(600);
-    change.cleanUp();
-
-    assertThatThrownBy(lastReader::commit).isInstanceOf(SQLException.class);
-    table.cleanUpChange(change);
   }
 
   @Test

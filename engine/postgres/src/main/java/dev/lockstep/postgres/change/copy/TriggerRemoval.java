@@ -16,9 +16,8 @@ import java.util.List;
 
 /**
  * Drops the triggers of an ended change. DROP TRIGGER queues behind open transactions and blocks
- * every client meanwhile, so an attempt skips busy tables. Only long transactions that keep
- * replacing each other are terminated, and no reader that has a snapshot, which may be a backup.
- * Not thread-safe.
+ * every client meanwhile, so an attempt skips busy tables. Only long write transactions that keep
+ * replacing each other are terminated. Not thread-safe.
  */
 final class TriggerRemoval {
   private static final String QUERY_TRIGGERS =
@@ -40,12 +39,6 @@ final class TriggerRemoval {
   private final RecurringTransactions recurring =
       new RecurringTransactions(AWAITED_GENERATION_COUNT);
 
-  /**
-   * Includes readers with a snapshot, so that one whose statement starts does not count as ended.
-   */
-  private final RecurringTransactions recurringClients =
-      new RecurringTransactions(AWAITED_GENERATION_COUNT);
-
   TriggerRemoval(TableLayout layout, ChangeConnections connections) {
     this.layout = layout;
     this.connections = connections;
@@ -64,25 +57,19 @@ final class TriggerRemoval {
     if (tables.isEmpty()) {
       return;
     }
-    List<LockHolder> clients =
-        readLongHolders(layout.getLiveTable()).stream()
-            .filter(holder -> holder.kind() == LockHolder.Kind.CLIENT)
-            .toList();
     recurring.recordSample(
-        clients.stream().filter(TriggerRemoval::isWritingClient).toList(), System.nanoTime());
-    recurringClients.recordSample(clients, System.nanoTime());
+        readLongHolders(layout.getLiveTable()).stream()
+            .filter(TriggerRemoval::isWritingClient)
+            .toList(),
+        System.nanoTime());
     String wait = null;
     for (TableTriggers triggers : tables) {
       List<LockHolder> blockers = readLongHolders(triggers.table());
       if (blockers.isEmpty() && !recurring.isDetected()) {
         dropWithoutTermination(triggers);
-      } else if (blockers.stream().allMatch(this::isTerminable)) {
-        // EXCLUSIVE blocks no reader, so it is preferred.
-        dropWithTermination(
-            triggers,
-            blockers.stream().allMatch(TriggerRemoval::isWritingClient)
-                ? "EXCLUSIVE"
-                : "ACCESS EXCLUSIVE");
+      } else if (blockers.stream()
+          .allMatch(holder -> isWritingClient(holder) && recurring.includesHolder(holder))) {
+        dropWithTermination(triggers);
       } else {
         wait =
             "open transactions on %s (%s)"
@@ -108,21 +95,14 @@ final class TriggerRemoval {
                     triggers.dropScript())));
   }
 
-  private boolean isTerminable(LockHolder holder) {
-    return isWritingClient(holder)
-        ? recurring.includesHolder(holder)
-        : holder.kind() == LockHolder.Kind.CLIENT
-            && !holder.isSnapshotReader()
-            && recurringClients.includesHolder(holder);
-  }
-
-  private void dropWithTermination(TableTriggers triggers, String lockMode)
+  /** The lock that terminates the writers conflicts with no reader, which may be a backup. */
+  private void dropWithTermination(TableTriggers triggers)
       throws SQLException, InterruptedException {
     new WriterLocks(connections)
         .runTransaction(
             new WriterLocks.LockedTransaction(
                 triggers.table(),
-                lockMode,
+                "EXCLUSIVE",
                 Durability.ASYNCHRONOUS,
                 _ -> {},
                 _ -> {},
@@ -130,8 +110,7 @@ final class TriggerRemoval {
                     Jdbc.execute(
                         connection,
                         WriterLocks.SET_SHORT_LOCK_TIMEOUT + ";" + triggers.dropScript())),
-            LockPolicy.terminateAfter(layout.sharesNamespace() ? BLOCKER_GRACE : Duration.ZERO)
-                .excludeSnapshotReaders());
+            LockPolicy.terminateAfter(layout.sharesNamespace() ? BLOCKER_GRACE : Duration.ZERO));
   }
 
   private static boolean isWritingClient(LockHolder holder) {
