@@ -9,4 +9,6 @@
 - **Test:** `SwapSafetyTest.cleanupTerminatesOverlappingWritersAndNoReader`, and the case known-13.
 - **Cost:** Those clients get 40001.
 - **Open:** Overlapping long readers still delay the cleanup. `DROP TRIGGER` conflicts with every reader, so it would have to block the
-  table's clients or terminate a possible backup. No fix was attempted. `CutoverLockTest.cleanupEndsBesideOverlappingReaders` is expected to fail.
+  table's clients or terminate a possible backup. The triggers do nothing by then, and the copy's disk space is free. `CutoverLockTest.cleanupEndsBesideOverlappingReaders` is expected to fail.
+- **Tried and undone:** Terminating also recurring readers that are idle and have no snapshot. With `SELECT` in place of the case's `UPDATE`, the
+  healthy shards were clean after 57 s. But it caused [engine5-1](engine5-1-cleanup-terminated-running-queries.md).
