@@ -140,6 +140,7 @@ SET_LIMIT = "CREATE OR REPLACE FUNCTION get_limit() RETURNS int LANGUAGE plpgsql
 STALE_CHECKS = [
     SET_LIMIT.format(100),
     "CREATE DOMAIN volume AS int CONSTRAINT low_volume CHECK (VALUE < get_limit())",
+    "COMMENT ON CONSTRAINT low_volume ON DOMAIN volume IS 'a limit'",
     "ALTER DOMAIN volume ADD CONSTRAINT late_volume CHECK (VALUE < 2 * get_limit()) NOT VALID",
     "CREATE TABLE zones (code text); INSERT INTO zones VALUES ('a')",
     "CREATE FUNCTION is_zone(text) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT $1 IN (TABLE public.zones)'",
@@ -236,6 +237,10 @@ def run_trial():
             log_message(errors)
             if not re.search(EXPECTED_DIFFERENCES, errors):
                 return True, f"the restore must report only quotients and the violated constraints: {errors[-900:]}"
+            query = "SELECT convalidated FROM pg_constraint WHERE conname = 'low_volume'"
+            states = [target.log_statement(query, target.get_primary_url(shard_id)) for shard_id in range(3)]
+            if states != [[(False,)]] * 3:
+                return True, f"convalidated of low_volume is {states} on the three shards"
             execute_statements(target, VALIDATE_CHECKS)
             for shard_id in range(3):
                 with target.open_connection(target.get_primary_url(shard_id)) as shard:

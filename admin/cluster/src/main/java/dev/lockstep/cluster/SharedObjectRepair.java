@@ -9,6 +9,7 @@ import dev.lockstep.postgres.table.SharedObjects;
 import dev.lockstep.sql.SharedDefinitions;
 import dev.lockstep.sql.SharedObjectStatement;
 import dev.lockstep.sql.TokenRange;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -46,26 +47,43 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
         START_TIMEOUT, Duration.ofMillis(100), () -> cluster.isShardServing(shardId))) {
       return Optional.of("shard " + shardId + " has not started serving");
     }
-    try (Connection source = cluster.connectToPrimary(sourceId);
-        Connection target = cluster.connectToPrimary(shardId)) {
-      Optional<String> conflict = findConflict(source, target, intactIds.getLast());
+    try {
+      // A change requires the routines of its time. One that fails can require the present ones.
+      var _ = new RepeatedChanges(cluster, shardId).awaitChanges(Duration.ofSeconds(2));
+      // The preferred replica takes over as soon as it has been rebuilt.
+      return cluster.readFromPrimary(
+          shardId, target -> copyObjects(sourceId, target, intactIds.getLast()));
+    } catch (SQLException | IOException | IllegalStateException failure) {
+      return Optional.of("copying from shard " + sourceId + " failed: " + failure.getMessage());
+    }
+  }
+
+  private Optional<String> copyObjects(int sourceId, Connection target, int witnessId)
+      throws SQLException {
+    try (Connection source = cluster.connectToPrimary(sourceId)) {
+      Optional<String> conflict = findConflict(source, target, witnessId);
       if (conflict.isPresent()) {
         return Optional.of(
             "nothing was copied, because shards %d and %d differ in: %s"
-                .formatted(sourceId, intactIds.getLast(), getFirstLine(conflict.get())));
+                .formatted(sourceId, witnessId, getFirstLine(conflict.get())));
       }
       addEnumValues(source, target);
       revokeMemberships(source, target);
       SharedObjects.copyObjects(source, target);
       List<String> obsolete = readDefinitions(target);
       obsolete.removeAll(readDefinitions(source));
-      // Shard 0 has further objects, which depend on its unpartitioned relations.
-      return shardId == 0 || obsolete.isEmpty()
+      if (shardId == 0) {
+        // Its further objects depend on unpartitioned relations, and may not be overloads.
+        return SharedDefinitions.findShadowingOverloads(
+                readOverloads(target), readOverloads(source))
+            .stream()
+            .findFirst()
+            .map(pair -> "shard %d lacks the overload %s".formatted(sourceId, pair));
+      }
+      return obsolete.isEmpty()
           ? Optional.empty()
           : Optional.of(
               "shard %d lacks: %s".formatted(sourceId, getFirstLine(obsolete.getFirst())));
-    } catch (SQLException | IllegalStateException failure) {
-      return Optional.of("copying from shard " + sourceId + " failed: " + failure.getMessage());
     }
   }
 
@@ -161,6 +179,10 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
                 .sql());
       }
     }
+  }
+
+  private static List<String> readOverloads(Connection shard) throws SQLException {
+    return Jdbc.queryList(shard, SharedDefinitions.OVERLOAD_QUERY, row -> row.getString(1));
   }
 
   private static List<String> readDefinitions(Connection shard) throws SQLException {

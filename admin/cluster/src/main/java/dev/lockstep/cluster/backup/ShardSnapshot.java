@@ -53,14 +53,14 @@ final class ShardSnapshot implements AutoCloseable {
       LIMIT 5
       """;
 
-  /** Returns each regclass column of an unpartitioned table, and a query for its sharded values. */
+  /** Returns each regclass column of the given tables, and a query for its sharded values. */
   private static final String QUERY_RELATION_COLUMNS =
       """
       SELECT format('%s.%I', attrelid::regclass, attname),
         format('SELECT EXISTS (SELECT FROM ONLY %s WHERE %I::text ~ %L)', attrelid::regclass, attname,
           '\\mlockstep_t[0-9]+[.]')
       FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-      WHERE attrelid = ANY (?::text[]::regclass[]) AND NOT attisdropped
+      WHERE attrelid = ANY (?::text[]::regclass[]::oid[] || ?::bigint[]::oid[]) AND NOT attisdropped
         AND 'regclass'::regtype IN (t.oid, typelem, typbasetype)
       """;
 
@@ -204,7 +204,8 @@ final class ShardSnapshot implements AutoCloseable {
             connection,
             QUERY_RELATION_COLUMNS,
             row -> Map.entry(row.getString(1), row.getString(2)),
-            (Object) unshardedTables.toArray(String[]::new))) {
+            unshardedTables.toArray(String[]::new),
+            oidsByPartitionId.values().toArray(Long[]::new))) {
       if (VerbatimSql.queryOne(connection, column.getValue(), row -> row.getBoolean(1))) {
         throw new IOException(
             "a restore could not load column %s, which has the regclass of a sharded relation; alter its type to text"

@@ -42,6 +42,10 @@ final class SuspendedChecks {
    */
   private record Check(
       String owner, String name, String definition, boolean validated, @Nullable String comment) {
+    Check withoutComment() {
+      return new Check(owner, name, definition, validated, null);
+    }
+
     String formatAlter(String action) {
       return "ALTER %s %s CONSTRAINT %s".formatted(owner, action, Sql.quoteIdentifier(name));
     }
@@ -110,8 +114,15 @@ final class SuspendedChecks {
         }
       }
     }
+    // Only shard 0 has the comments.
+    Map<Check, List<Integer>> shardIdsByDefinition = new LinkedHashMap<>();
+    shardIdsByCheck.forEach(
+        (check, shardIds) ->
+            shardIdsByDefinition
+                .computeIfAbsent(check.withoutComment(), _ -> new ArrayList<>())
+                .addAll(shardIds));
     List<String> differences = new ArrayList<>();
-    for (Map.Entry<Check, List<Integer>> entry : shardIdsByCheck.entrySet()) {
+    for (Map.Entry<Check, List<Integer>> entry : shardIdsByDefinition.entrySet()) {
       Check check = entry.getKey();
       SQLException failure = check.validated() ? validateCheck(check, entry.getValue()) : null;
       if (failure != null) {

@@ -2,6 +2,7 @@ package dev.lockstep.cluster.membership;
 
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterStatus;
+import dev.lockstep.cluster.RepeatedChanges;
 import dev.lockstep.cluster.ShardConnections;
 import dev.lockstep.cluster.backup.SequencePositions;
 import dev.lockstep.cluster.backup.StoredIds;
@@ -12,6 +13,8 @@ import dev.lockstep.core.model.TimelineEvent;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +39,33 @@ public record SequenceRepair(ClusterConnection cluster) {
     } else if (hasUnacceptedLoss()) {
       return false;
     }
+    List<TimelineEvent> events = cluster.metadata().query(new Query.GetTimeline()).events();
+    List<Integer> acceptedIds =
+        memberIds.stream()
+            .filter(id -> events.stream().anyMatch(event -> event.isDataLossOf(id)))
+            .toList();
+    // A repeated change can replace or restart a sequence.
+    List<Integer> laggingIds = new ArrayList<>();
+    for (int shardId : acceptedIds) {
+      if (!new RepeatedChanges(cluster, shardId).awaitChanges(Duration.ofSeconds(20))) {
+        laggingIds.add(shardId);
+      }
+    }
+    // This repeats the scan if a switchover of any shard interrupts it.
+    var positionsByTableId = cluster.readFromPrimary(0, _ -> readPositions(memberIds));
+    SequenceAllocator allocator = new SequenceAllocator(cluster, new MembershipEditor(cluster));
+    for (int shardId : acceptedIds) {
+      allocator.advanceSequences(shardId, positionsByTableId);
+    }
+    if (!laggingIds.isEmpty()) {
+      throw new IOException(
+          "shards %s have yet to repeat a change; see cluster status".formatted(laggingIds));
+    }
+    return true;
+  }
+
+  private Map<Long, Map<String, Long>> readPositions(List<Integer> memberIds)
+      throws SQLException, InterruptedException {
     Map<Long, Map<String, Long>> positionsByTableId = new HashMap<>();
     try (ShardConnections connections = new ShardConnections(cluster, memberIds)) {
       List<Connection> shards = connections.getConnections();
@@ -45,15 +75,13 @@ public record SequenceRepair(ClusterConnection cluster) {
             new StoredIds(shards, table, Long.MAX_VALUE)
                 .extendPositions(SequencePositions.readPositions(shards, table)));
       }
+    } catch (IOException failure) {
+      throw new SQLException(
+          failure.getMessage(),
+          failure.getCause() instanceof SQLException cause ? cause.getSQLState() : null,
+          failure);
     }
-    List<TimelineEvent> events = cluster.metadata().query(new Query.GetTimeline()).events();
-    SequenceAllocator allocator = new SequenceAllocator(cluster, new MembershipEditor(cluster));
-    for (int shardId : memberIds) {
-      if (events.stream().anyMatch(event -> event.isDataLossOf(shardId))) {
-        allocator.advanceSequences(shardId, positionsByTableId);
-      }
-    }
-    return true;
+    return positionsByTableId;
   }
 
   private boolean hasUnacceptedLoss() throws IOException, InterruptedException {

@@ -12,6 +12,7 @@ import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.OpenBug;
 import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
 import java.io.IOException;
@@ -214,6 +215,13 @@ class BackupTest {
         Jdbc.execute(restored, "DROP TABLE events");
         Jdbc.execute(restored, "DROP TABLE carriers");
       }
+      // Release 0.2.0 wrote this backup, whose table retention has the regclass of events.
+      CommandOutput output = target.runCli("restore", "src/test/resources/backup-with-regclass");
+      assertThat(output.stderr()).containsPattern("COPY retention|restoring table events");
+      OpenBug.expectFailure(
+          "operator4-4: a stored regclass of a sharded table fails the restore",
+          AssertionError.class,
+          () -> assertSuccess(output));
     }
   }
 
@@ -307,6 +315,23 @@ class BackupTest {
 
       assertRefusal(expectedMessage, output);
       assertThat(directory).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void failsOnAShardedRegclassInAShardedTable() throws Exception {
+    try (Connection source = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          source,
+          """
+          CREATE TABLE audited (day int PRIMARY KEY, target regclass) PARTITION BY RANGE (day);
+          CREATE TABLE audited_0 PARTITION OF audited FOR VALUES FROM (0) TO (1)
+          """);
+      Jdbc.execute(source, "INSERT INTO audited VALUES (0, 'audited')");
+      CommandOutput output = GATEWAY.getCluster().runCli("backup", directory.toString());
+      Jdbc.execute(source, "DROP TABLE audited");
+
+      assertRefusal("audited_0.target", output);
     }
   }
 
