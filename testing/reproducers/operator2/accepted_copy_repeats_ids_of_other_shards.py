@@ -68,7 +68,9 @@ def run_trial():
             execute_statements(cluster, *(CREATE_OVERLOAD.format(name) for name in ("numeric", "int")))
         else:
             execute_statements(
-                cluster, SET_RATE.format("convert_price", 100), "INSERT INTO events (day) SELECT 0 FROM generate_series(1, 100000)"
+                cluster,
+                SET_RATE.format("convert_price", 100),
+                "INSERT INTO events (day) SELECT 0 FROM generate_series(1, 100000)",
             )
             cluster.create_table("prices", partition_count=2, row_count=100_000)
             cluster.create_table("costs", partition_count=2, row_count=10)
@@ -86,7 +88,9 @@ def run_trial():
                 return True, "shard 0 runs its old routine"
             try_statement(cluster, INSERT_AGAIN)
             repetition = cluster.run_command(*ACCEPT_LOSS)
-            if repetition.returncode != 1 or "overload get_rate(integer)" not in repetition.stderr.replace("public.", ""):
+            if repetition.returncode != 1 or "overload get_rate(integer)" not in repetition.stderr.replace(
+                "public.", ""
+            ):
                 return True, f"the dropped overload is not reported (operator5-5): {repetition.stderr}"
         wait_until(lambda: try_statement(cluster, INSERT_AGAIN), 120, "an insert into shard 0")
         if not IS_INTERRUPTED and command.wait() != 0:
