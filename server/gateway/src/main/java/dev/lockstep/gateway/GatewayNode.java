@@ -13,6 +13,7 @@ import dev.lockstep.gateway.session.ContendedRows;
 import dev.lockstep.gateway.session.EmptyCopyCache;
 import dev.lockstep.gateway.session.GatewayServices;
 import dev.lockstep.gateway.session.MemoryBudget;
+import dev.lockstep.gateway.session.MigrationWrites;
 import dev.lockstep.gateway.session.MultiShardBatcher;
 import dev.lockstep.gateway.session.RequestMetrics;
 import dev.lockstep.gateway.session.SettingValidator;
@@ -46,6 +47,7 @@ public final class GatewayNode implements AutoCloseable {
             new SettingValidator(),
             new TypeOids(),
             new ColumnOrigins(shards),
+            new MigrationWrites(),
             new RequestMetrics(context.metrics()),
             new MemoryBudget(Runtime.getRuntime().maxMemory() / 3));
     ClientServer clients = new ClientServer(services, context.credentials());

@@ -60,6 +60,9 @@ public interface RoutingContext extends CatalogContext {
    */
   default void checkLostPartition(Table table, Partition partition, boolean readsShard) {}
 
+  /** Ensures that the statement sees the rows of all the lost {@code partitions}, or of none. */
+  default void checkDropsAgree(Table table, List<Partition> partitions) {}
+
   /** Like {@link #mayHavePendingDrop}, but reads the metadata instead of the cached catalog. */
   default boolean confirmPendingDrop(Table table) {
     return false;

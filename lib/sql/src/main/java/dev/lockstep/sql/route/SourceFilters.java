@@ -116,12 +116,17 @@ final class SourceFilters {
       Source source, BitSet shardIds, KeyEvaluator evaluator, RoutingContext context) {
     Table table = source.relation().table();
     Partition named = source.relation().partition();
+    List<Partition> matched = new ArrayList<>();
     for (Partition lost : context.listLostPartitions(table)) {
       if (named == null
           ? !createFilter(source, lost).selectShards(evaluator).shardIds().isEmpty()
           : named.name().equals(lost.name())) {
         context.checkLostPartition(table, lost, shardIds.get(lost.shardId()));
+        matched.add(lost);
       }
+    }
+    if (matched.size() > 1) {
+      context.checkDropsAgree(table, matched);
     }
   }
 
@@ -150,7 +155,10 @@ final class SourceFilters {
     Table table = source.relation().table();
     for (Partition dropped : context.listDroppedPartitions(table)) {
       BitSet shardIds = combineShards(shardIdsBySource);
-      if (shardIds.isEmpty() ? dropped.shardId() != 0 : !shardIds.get(dropped.shardId())) {
+      boolean readsShard =
+          shardIds.isEmpty() ? dropped.shardId() == 0 : shardIds.get(dropped.shardId());
+      // Another table can lack the writes of the drop's transaction until the drop has ended.
+      if (!readsShard && !query.hasUnmanagedRelations() && query.getTables().size() == 1) {
         continue;
       }
       PartitionFilter filter = createFilter(source, dropped);

@@ -152,7 +152,7 @@ final class QueryExecutor {
           .getTransaction()
           .getParticipants()
           .getSnapshot()
-          .checkNotMoved(query.plan().getTables());
+          .checkNotCopied(query.plan().getTables());
       if (!query.plan().getTables().isEmpty()) {
         routineGuard.checkSettingsKnown();
       }
@@ -167,6 +167,7 @@ final class QueryExecutor {
       return attemptQuery(router, bound, false);
     }
     loadColumnOrigins(query, route);
+    awaitMigrationWrites(query, route);
     Transaction transaction = session.getTransaction();
     if (!(route instanceof Route.SingleShard)) {
       transaction.getParticipants().completeDeferredWrites();
@@ -230,6 +231,25 @@ final class QueryExecutor {
       transaction.getParticipants().commitShards();
     }
     return result;
+  }
+
+  private void awaitMigrationWrites(PlannedQuery query, Route route) {
+    QueryPlan plan = query.plan();
+    if (plan.readsOnlyCatalog() || plan.getTables().size() < (plan.hasUserRelation() ? 1 : 2)) {
+      return;
+    }
+    List<Integer> shardIds =
+        switch (route) {
+          case Route.CrossShard read -> getReadShardIds(read);
+          case Route.InsertSelect insert -> getReadShardIds(insert.source());
+          default -> Route.getWriteStatements(route).stream().map(ShardStatement::shardId).toList();
+        };
+    for (int shardId : shardIds) {
+      session
+          .getServices()
+          .migrationWrites()
+          .awaitWrites(session, shardId, query.versions().catalogVersion());
+    }
   }
 
   /** Writes do not wait for this, so their results can lack a table. */

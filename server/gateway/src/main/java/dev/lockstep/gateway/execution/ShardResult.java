@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.SqlState;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.Response;
@@ -18,6 +20,7 @@ final class ShardResult implements Result {
   private final Runnable completionListener;
   private Response response;
   private boolean suspended;
+  private boolean failed;
 
   /**
    * Starts {@code statement} and waits for its first row; the first read must use {@code rowLimit}.
@@ -38,12 +41,19 @@ final class ShardResult implements Result {
 
   @Override
   public @Nullable String readRows(int rowLimit, Consumer<Message> consumer) {
+    if (failed) {
+      // After a rollback to a savepoint, the portal would omit the rows that the failure discarded.
+      throw new SqlException(
+          SqlState.NOT_IN_PREREQUISITE_STATE, "a cursor cannot be read after an error", null);
+    }
+    failed = true;
     if (suspended) {
       response = session.fetchRows(portalName, rowLimit);
     }
     for (Message row = response.readRow(); row != null; row = response.readRow()) {
       consumer.accept(row);
     }
+    failed = false;
     suspended = response.isSuspended();
     completionListener.run();
     return suspended ? null : response.awaitCompletion();

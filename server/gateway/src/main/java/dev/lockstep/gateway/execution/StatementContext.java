@@ -142,6 +142,15 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
+  public void checkDropsAgree(Table table, List<Partition> partitions) {
+    session
+        .getTransaction()
+        .getParticipants()
+        .getLostPartitions()
+        .checkDropsAgree(table, partitions);
+  }
+
+  @Override
   public void awaitDrop(Table table, Partition partition) {
     // As in PostgreSQL, a transaction for which the drop may be waiting precedes it.
     if (!session.getTransaction().hasUsedTable(table.tableId())) {

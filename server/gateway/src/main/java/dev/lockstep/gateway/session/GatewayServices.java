@@ -21,5 +21,6 @@ public record GatewayServices(
     SettingValidator settingValidator,
     TypeOids typeOids,
     ColumnOrigins columnOrigins,
+    MigrationWrites migrationWrites,
     RequestMetrics metrics,
     MemoryBudget memory) {}

@@ -5,6 +5,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.gateway.routing.PendingDrops;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.query.ManagedRelation;
 import java.util.ArrayList;
@@ -74,12 +75,34 @@ public final class LostPartitions {
             ? hasSnapshot && !delaysDrop(table, partition)
             : hasSnapshot || delaysDrop(table, partition);
     if (missesRows) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "could not serialize access due to a concurrent drop of partition \"%s\""
-              .formatted(partition.name()),
-          "Retry the transaction.");
+      throw createDropError(partition);
     }
+  }
+
+  /**
+   * One DROP can name all {@code partitions}. Waits for their shards if the transaction delays none
+   * of them, and throws 40001 if it delays only some.
+   */
+  public void checkDropsAgree(Table table, List<Partition> partitions) {
+    List<Partition> others =
+        partitions.stream().filter(partition -> !delaysDrop(table, partition)).toList();
+    if (!others.isEmpty() && others.size() < partitions.size()) {
+      throw createDropError(others.getFirst());
+    }
+    PendingDrops drops = session.getServices().statements().getPendingDrops();
+    for (Partition pending : drops.listPartitions(lastCatalog, table)) {
+      if (others.stream().anyMatch(other -> other.partitionId() == pending.partitionId())) {
+        drops.confirmDrop(lastCatalog, table, pending);
+      }
+    }
+  }
+
+  private static SqlException createDropError(Partition partition) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access due to a concurrent drop of partition \"%s\""
+            .formatted(partition.name()),
+        "Retry the transaction.");
   }
 
   private boolean delaysDrop(Table table, Partition partition) {

@@ -301,6 +301,8 @@ public final class Participants {
   private static void runDeferredChecks(List<Participant> writers) {
     List<Response> responses = new ArrayList<>();
     for (Participant writer : writers) {
+      // PostgreSQL disables the timeout before it commits.
+      responses.add(writer.session.executeSql("SET LOCAL statement_timeout = 0"));
       responses.add(writer.session.executeSql("SET CONSTRAINTS ALL IMMEDIATE"));
       writer.session.flush();
     }

@@ -297,6 +297,9 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
       Router router = services.statements().getRouter();
       current.checkPinnedVersions(router.getCatalog());
       current.getParticipants().getLostPartitions().observeCatalog(router.getCatalog());
+      if (current.isRepeatableRead()) {
+        current.getParticipants().getSnapshot().observeCatalog(router.getCatalog());
+      }
       current.getParticipants().beginAttempt();
       try {
         return attempt.apply(router);

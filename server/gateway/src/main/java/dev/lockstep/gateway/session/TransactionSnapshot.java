@@ -2,6 +2,7 @@ package dev.lockstep.gateway.session;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.link.BoundStatement;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the shards' snapshots agree on every cross-shard transaction: those of one statement in
@@ -33,8 +35,8 @@ public final class TransactionSnapshot {
   /** The members that a statement has used, as opposed to the predicted ones. */
   private final Set<Integer> usedIds = new HashSet<>();
 
-  /** A catalog that was current before the first of those snapshots. */
-  private Catalog initialCatalog = Catalog.EMPTY;
+  /** A catalog that was current before the first snapshot; null in READ COMMITTED. */
+  private @Nullable Catalog initialCatalog;
 
   TransactionSnapshot(Session session, Participants participants) {
     this.session = session;
@@ -80,12 +82,19 @@ public final class TransactionSnapshot {
     }
   }
 
+  /** Must precede each attempt in REPEATABLE READ. An INSERT also takes its shard's snapshot. */
+  void observeCatalog(Catalog catalog) {
+    if (initialCatalog == null || participants.isEmpty()) {
+      initialCatalog = catalog;
+    }
+  }
+
   /**
-   * Throws 40001 if a partition of {@code tables} has moved since the first snapshot. Its rows have
-   * reached their shard without a cross-shard commit, so a later snapshot there can be too new.
+   * Throws 40001 if a change has moved or copied rows of {@code tables} since the first snapshot.
+   * That was no cross-shard commit, so a later snapshot on another shard can be too new.
    */
-  public void checkNotMoved(List<Table> tables) {
-    if (memberIds.isEmpty()) {
+  public void checkNotCopied(List<Table> tables) {
+    if (initialCatalog == null || !session.getTransaction().isRepeatableRead()) {
       return;
     }
     for (Table table : tables) {
@@ -96,10 +105,11 @@ public final class TransactionSnapshot {
               .anyMatch(
                   revision ->
                       revision.schemaVersion() > initialVersion
-                          && !revision.plan().moves().isEmpty())) {
+                          && (!revision.plan().moves().isEmpty()
+                              || revision.plan().strategy() == Strategy.COPY))) {
         throw new SqlException(
             SqlState.SERIALIZATION_FAILURE,
-            "could not serialize access: a partition of \"%s\" has moved since the snapshot"
+            "could not serialize access: rows of \"%s\" were moved or copied since the snapshot"
                 .formatted(table.name()),
             "Retry the transaction.");
       }
@@ -107,7 +117,7 @@ public final class TransactionSnapshot {
   }
 
   private void extendSnapshot(Set<Integer> allIds) {
-    if (memberIds.isEmpty()) {
+    if (initialCatalog == null) {
       initialCatalog = session.getServices().statements().getRouter().getCatalog();
     }
     Set<Integer> joiningIds = new HashSet<>(allIds);

@@ -247,6 +247,18 @@ class DataPathLimitsTest {
           "53200",
           () -> queryText(connection, "SELECT repeat(note, 14) FROM document WHERE id = 1"));
       assertThat(queryText(connection, "SELECT note FROM document").equals(note)).isTrue();
+
+      Jdbc.execute(
+          connection,
+          """
+          BEGIN; DECLARE reader CURSOR FOR
+            SELECT repeat(note, CASE number WHEN 2 THEN 14 ELSE 0 END)
+            FROM document, generate_series(1, 9) number WHERE id = 1;
+          FETCH reader; SAVEPOINT before_fetch
+          """);
+      assertSqlState("53200", () -> Jdbc.execute(connection, "FETCH 3 reader"));
+      Jdbc.execute(connection, "ROLLBACK TO before_fetch");
+      assertSqlState("55000", () -> Jdbc.execute(connection, "FETCH ALL reader"));
     }
   }
 }

@@ -300,6 +300,13 @@ class ShardIsolationTest {
         connection,
         "BEGIN; SET LOCAL statement_timeout = '5s'; INSERT INTO timeouts VALUES ('new'); COMMIT");
     assertThat(queryText(connection, "TABLE timeouts")).isEqualTo("ended");
+
+    Jdbc.execute(connection, GatewayFixture.getTableDdl("timed_write"));
+    Jdbc.execute(
+        connection,
+        "BEGIN; INSERT INTO timed_write VALUES (1), (1001); SET LOCAL statement_timeout = '5s';"
+            + " INSERT INTO timeouts VALUES ('new'); COMMIT");
+    assertThat(queryText(connection, "SELECT max(value) FROM timeouts")).isEqualTo("ended");
   }
 
   @Test

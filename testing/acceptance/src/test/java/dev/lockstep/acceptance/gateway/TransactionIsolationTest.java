@@ -17,6 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -397,6 +400,153 @@ class TransactionIsolationTest {
 
   private static long querySum(Connection connection, String query) throws SQLException {
     return Jdbc.queryList(connection, query, row -> row.getLong(1)).stream().reduce(0L, Long::sum);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          relocated | INSERT INTO payment VALUES (7)
+          converted | SELECT count(*) FROM reserve
+          """)
+  void refusesRowsThatAChangeHasCopiedSinceTheSnapshot(String table, String firstStatement)
+      throws Exception {
+    try (Connection operator = GATEWAY.createTable(table);
+        Connection client = GATEWAY.openConnection(0)) {
+      Jdbc.execute(client, "BEGIN ISOLATION LEVEL REPEATABLE READ; " + firstStatement);
+      String partition = findPartition(operator, table, 1);
+      if (table.equals("relocated")) {
+        // The partition must reach a shard that the INSERT has not used.
+        partition = findPartition(operator, table, findShardId(operator, "payment_0"));
+        GATEWAY.movePartition(partition);
+      } else {
+        Jdbc.execute(operator, "ALTER TABLE converted ALTER amount TYPE int USING amount + 1");
+      }
+      String query = "SELECT count(*) FROM " + partition;
+      // This makes the gateway read the new catalog.
+      assertThat(queryText(operator, query)).isEqualTo("0");
+      assertSqlState("40001", () -> queryText(client, query));
+
+      Jdbc.execute(client, "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; " + firstStatement);
+      assertThat(queryText(client, query)).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void readsADropTogetherWithTheWritesOfItsTransaction() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable("sample");
+        Connection client = GATEWAY.createTable("sample_total");
+        Connection holder = GATEWAY.openConnection(0)) {
+      String dropped = findPartition(job, "sample", 2);
+      String total = findPartition(job, "sample_total", 1);
+      Jdbc.execute(job, "INSERT INTO sample VALUES (" + getFirstId(dropped) + ")");
+      Jdbc.execute(holder, "BEGIN; SELECT * FROM sample");
+      Jdbc.execute(job, "BEGIN; INSERT INTO sample_total VALUES (" + getFirstId(total) + ")");
+      Future<Long> commit =
+          executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
+      awaitDropRecord(client, dropped);
+
+      String query =
+          "SELECT (SELECT count(*) FROM sample WHERE id = %d) + (SELECT count(*) FROM %s)"
+              .formatted(getFirstId(dropped), total);
+      assertThat(queryDuringDrop(executor, client, query, holder)).isEqualTo("1");
+      commit.get();
+    }
+  }
+
+  @Test
+  void readsAChangeTogetherWithTheWritesOfItsTransaction() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable("shifted");
+        Connection client = GATEWAY.openConnection(0)) {
+      String partition = findPartition(job, "shifted", 0);
+      Jdbc.execute(job, "INSERT INTO shifted VALUES (" + getFirstId(partition) + ")");
+      Jdbc.execute(job, "CREATE TABLE shift AS SELECT 0 AS value");
+      String migration =
+          "BEGIN; UPDATE shift SET value = value + 1;"
+              + " ALTER TABLE shifted ALTER amount TYPE int USING amount + 1; COMMIT";
+      for (int index = 0; index < 3; index++) {
+        Future<Long> commit = executor.submit(() -> Jdbc.update(job, migration));
+        while (!commit.isDone()) {
+          assertThat(queryText(client, "SELECT amount - value FROM shift, " + partition))
+              .isEqualTo("0");
+        }
+        commit.get();
+      }
+    }
+  }
+
+  @Test
+  void readsAllPartitionsOfADropOrNone() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable("expired");
+        Connection observer = GATEWAY.openConnection(0);
+        Connection client = GATEWAY.openConnection(0);
+        Connection holder = GATEWAY.openConnection(0)) {
+      String kept = findPartition(job, "expired", 0);
+      String first = findPartition(job, "expired", 1);
+      String delayed = findPartition(job, "expired", 2);
+      // Each shard gets a second partition, so the scan needs the shards of the dropped ones.
+      for (int index = 3; index < 6; index++) {
+        Jdbc.execute(
+            job,
+            "CREATE TABLE expired_%1$d PARTITION OF expired FOR VALUES FROM (%1$d000) TO (%1$d999)"
+                .formatted(index));
+      }
+      Jdbc.execute(job, "INSERT INTO expired VALUES (0), (1000), (2000)");
+      Jdbc.execute(client, "BEGIN; SELECT * FROM " + kept);
+      Jdbc.execute(holder, "BEGIN; SELECT * FROM expired WHERE id = " + getFirstId(delayed));
+      Future<Long> drop =
+          executor.submit(() -> Jdbc.update(job, "DROP TABLE " + first + ", " + delayed));
+      awaitDropRecord(observer, delayed);
+
+      assertThat(queryDuringDrop(executor, client, "SELECT count(*) FROM expired", holder))
+          .isEqualTo("1");
+      Jdbc.execute(client, "COMMIT");
+      drop.get();
+    }
+  }
+
+  /** Commits {@code holder}, which delays a drop, once {@code query} has ended or waited 2 s. */
+  private static String queryDuringDrop(
+      ExecutorService executor, Connection client, String query, Connection holder)
+      throws Exception {
+    Future<String> result = executor.submit(() -> queryText(client, query));
+    try {
+      return result.get(2, TimeUnit.SECONDS);
+    } catch (TimeoutException waiting) {
+      Jdbc.execute(holder, "COMMIT");
+      return result.get();
+    } finally {
+      Jdbc.execute(holder, "COMMIT");
+    }
+  }
+
+  private static void awaitDropRecord(Connection connection, String partition) {
+    String query =
+        "SELECT count(*) FROM lockstep.partitions WHERE partition_name = '" + partition + "'";
+    await().atMost(Duration.ofMinutes(1)).until(() -> queryText(connection, query).equals("0"));
+  }
+
+  private static String findPartition(Connection connection, String table, int shardId)
+      throws SQLException {
+    return queryText(
+        connection,
+        "SELECT partition_name FROM lockstep.partitions WHERE table_name = '%s' AND shard_id = %d"
+            .formatted(table, shardId));
+  }
+
+  private static int findShardId(Connection connection, String partition) throws SQLException {
+    return Integer.parseInt(
+        queryText(
+            connection,
+            "SELECT shard_id FROM lockstep.partitions WHERE partition_name = '" + partition + "'"));
+  }
+
+  private static int getFirstId(String partition) {
+    return 1000 * Integer.parseInt(partition.substring(partition.length() - 1));
   }
 
   private void runWithWriters(IntFunction<String> transferBuilder, Callable<Void> reader)

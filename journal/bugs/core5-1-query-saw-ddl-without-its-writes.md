@@ -1,0 +1,14 @@
+# core5-1: one query saw a transaction's DDL, but not its writes
+
+- **Found by:** A model tester of the core.
+- **Symptom:** During `BEGIN; INSERT INTO rollups …; DROP TABLE events_2; COMMIT`, a query of both tables saw neither copy of the rows. After
+  `UPDATE settings …; ALTER TABLE … USING …`, a join saw the converted rows with the old setting.
+- **Cause:** A shard waits for the prepared writes of a transaction with DDL only before a statement that names no sharded table.
+- **Fix:** Before a statement on several tables, `MigrationWrites` sends such a statement, once per catalog version and shard. A statement on several
+  tables that can match a partition with a pending drop waits for that drop, also if it does not read its shard.
+- **Rejected:** Waiting in the shard before every statement stalls all reads of shard 0 until the slowest shard has swapped. Committing the writes
+  while the drop waits shows both copies to the reader that delays it, so nothing is sent while a drop is pending.
+- **Cost:** One round trip per shard after each catalog change. A join now waits for a drop on an unavailable shard.
+- **Limits, from reading the code:** The window remains between two statements of which the second names only one sharded table, for a transaction
+  that has already used the partition's table, and while an unrelated drop is pending.
+- **Tests:** `TransactionIsolationTest.readsADropTogetherWithTheWritesOfItsTransaction`, `readsAChangeTogetherWithTheWritesOfItsTransaction`.
