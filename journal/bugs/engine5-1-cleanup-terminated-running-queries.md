@@ -5,4 +5,4 @@
 - **Cause:** The attempt took a backend without a snapshot for an idle reader. A shard that has finished its part of a READ COMMITTED scan has none,
   while another shard still runs its part.
 - **Fix:** The attempt was undone. A late cleanup harms less than a terminated query, and the promise that no reader is terminated stands.
-- **Test:** `CutoverLockTest.cleanupEndsBesideOverlappingReaders` and `SwapSafetyTest.cleanupTerminatesOverlappingWritersAndNoReader` show the rule on one shard.
+- **Test:** `CutoverLockTest.cleanupTerminatesNoReaderWithoutASnapshot`.

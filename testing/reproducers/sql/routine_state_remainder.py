@@ -5,7 +5,7 @@ and a plain write does not scan the routines (gateway4-2).
 Actual: the other shards do not see the setting, and two transactions hold one lock.
 
 --indirect runs the cases in which a trigger or dynamic SQL assigns the setting or takes the lock,
-and those that remain of clients5-5 (a partition key) and clients5-6 (the catalog query of a routine).
+and those that remain of clients5-5 (a partition key, DEFAULT) and clients5-6 (the catalog query of a routine).
 """
 
 import sys
@@ -152,6 +152,11 @@ def read_search_path_of_block(connection, _):
     return execute_all(connection, "BEGIN", "DO $$BEGIN SET LOCAL search_path = public; END$$", "SHOW search_path")
 
 
+def read_default_setting_of_block(connection, _):
+    execute_all(connection, "SET work_mem = '7MB'", "BEGIN", "DO $$BEGIN SET LOCAL work_mem = DEFAULT; END$$")
+    return execute_all(connection, "SELECT current_setting('work_mem') = '7MB' FROM jobs WHERE day = 1")
+
+
 def read_setting_of_partition_key(connection, _):
     return count_after(connection, "INSERT INTO notes VALUES (set_job(1)::int, 1)")
 
@@ -264,6 +269,7 @@ INDIRECT_CASES = [
     read_setting_of_dynamic_sql,
     read_setting_of_partition_key,
     read_search_path_of_block,
+    read_default_setting_of_block,
     read_catalog_for_computed_name,
     read_settings_of_triggers,
     read_setting_of_copy,

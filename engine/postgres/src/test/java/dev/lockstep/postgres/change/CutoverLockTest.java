@@ -76,6 +76,25 @@ class CutoverLockTest extends CutoverTestBase {
     table.cleanUpChange(change);
   }
 
+  /** The shard's part of a running cross-shard query can have ended, with its snapshot. */
+  @Test
+  void cleanupTerminatesNoReaderWithoutASnapshot() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.abort(NO_HOOK);
+    // SET closes the portal, which releases the snapshot.
+    String read = "SELECT count(*) FROM t; SET LOCAL jit = off";
+    Connection reader = table.openTransaction(read);
+    for (int generation = 0; generation < 4; generation++) {
+      Thread.sleep(2_000);
+      assertThatThrownBy(change::cleanUp).hasFieldOrPropertyWithValue("SQLState", "55P03");
+      Connection successor = table.openTransaction(read);
+      reader.commit();
+      reader = successor;
+    }
+    reader.commit();
+    table.cleanUpChange(change);
+  }
+
   @Test
   void cleanupEndsBesideOverlappingReaders() throws Exception {
     ChangeExecution change = table.buildChange(DDL);

@@ -926,6 +926,27 @@ class SchemaStatementTest {
   }
 
   @Test
+  void renamesOrRefusesAnExistingIndexOfAPartition() throws Exception {
+    try (Connection connection = GATEWAY.createTable("skipped")) {
+      String query = "SELECT count(*) FROM pg_indexes WHERE indexname = 'skipped_1_pkey'";
+      assertThat(queryText(connection, query)).isEqualTo("1");
+      expectFailure(
+          "clients5-12: IF EXISTS skips the index of a partition outside shard 0",
+          AssertionError.class,
+          () -> {
+            try {
+              Jdbc.execute(
+                  connection, "ALTER INDEX IF EXISTS skipped_1_pkey RENAME TO skipped_key");
+            } catch (SQLException refusal) {
+              assertThat(refusal.getSQLState()).isEqualTo("0A000");
+              return;
+            }
+            assertThat(queryText(connection, query)).isEqualTo("0");
+          });
+    }
+  }
+
+  @Test
   void endsACycleThroughAScanThatWaitsForADrop() throws Exception {
     String update = "UPDATE counter SET value = 1";
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
