@@ -9,6 +9,8 @@
   broke `LATERAL`, `GROUP BY`, `DISTINCT` and `UNION`, so it was undone.
 - **Second fix:** A printed call keeps its form and type, and only its argument is translated. A partition of another shard has no
   printable OID, so it becomes a name that fails with 0A000. The argument of a size function gets the virtual OID (`printsARelationThatAColumnNames`).
+- **Regression (gateway6-2, the same tester):** That also refused `obj_description(to_regclass(name))` over all tables. The comment functions
+  now get NULL for such a partition, which is wrong only if a direct client has commented on it.
 - **Limit:** That array has no sequences and no indexes of partitions, and a set-returning argument is not translated.
 - **Test:** The last queries of `catalog.sql`, in `CatalogDifferentialTest`.
 - **Cost:** One more round trip to shard 0 for each such call.

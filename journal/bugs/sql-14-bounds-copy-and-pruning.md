@@ -14,11 +14,13 @@
 
 **Failed attempt.** The first pruning query had a type error, which only disabled pruning. `DiscreteKeyDifferentialTest` found it.
 
-**Second fix.** The actions of MERGE, and a COPY into one partition in a transaction block, receive the defaults too
-(`givesTheDefaultsOfAMergeTheTransactionTime`). Adopted tables are excluded: a login can lack the privilege to list a column, and a
-partition can have its own default. The rows of such a COPY are now limited to 32 MiB, like those of a COPY into the table.
+**Second fix.** The actions of MERGE receive the defaults too (`givesTheDefaultsOfAMergeTheTransactionTime`), except on adopted servers, where a login
+can lack the privilege to list a column.
 
-**Remainder.** The shard's clock still applies to a cast of a text column or binary parameter, to a composite in COPY data, to `'now'` in the data of a COPY
+**Undone.** So did a COPY into one partition. A model tester of the gateway showed that it then waited for a paused shard 0, which evaluated
+the default (gateway6-1), and refused rows of over 32 MiB (gateway6-3). `givesTheDefaultsOfACopyIntoAPartitionTheTransactionTime` is expected to fail.
+
+**Remainder.** The shard's clock still applies to a cast of a text column or binary parameter, to a composite in COPY data, to COPY
 into one partition, and to the defaults of COPY with `HEADER MATCH`, the `DEFAULT` marker or another type.
 A session cannot set its transaction's start, so a value that only the shard sees cannot be replaced.
 Wrapping each cast in a `CASE` that tests for `'now'` was tried in SQL and rejected: an index on `(at::date)` no longer matched the query.

@@ -145,6 +145,7 @@ def read_search_path_of_routine(connection, _):
         results.append(execute_all(connection, "SAVEPOINT initial", f"SELECT set_path({path})", query))
         results.append(execute_all(connection, "ROLLBACK TO initial", query))
     results.append(execute_all(connection, "SELECT set_path('public')", "SHOW search_path"))
+    results.append(execute_all(connection, "SELECT set_path('public')", query))
     return results, execute_all(connection, "COMMIT", "SHOW search_path")
 
 

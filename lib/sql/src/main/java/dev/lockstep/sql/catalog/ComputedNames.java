@@ -95,22 +95,26 @@ final class ComputedNames {
    */
   static TokenRange rewritePrintedNames(
       TokenRange tokens, Catalog catalog, int localShardId, UnaryOperator<String> parameterAdder) {
-    List<TokenRange> names =
-        RelationLookups.findLookups(tokens).stream()
-            .filter(lookup -> !lookup.acceptsVirtualOid() && lookup.dependsOnRows())
-            .map(RelationLookups.Lookup::name)
-            .toList();
-    if (names.isEmpty()) {
-      return tokens;
-    }
-    String nameArray =
-        parameterAdder.apply(
-            formatNameArray(
-                catalog,
-                localShardId,
-                partition -> REFUSED_NAME_PREFIX + Sql.quoteIdentifier(partition.name())));
     SqlEditor editor = new SqlEditor(tokens);
-    for (TokenRange name : names) {
+    // Equal calls must remain equal for GROUP BY and DISTINCT, so they share a parameter.
+    Map<String, String> arraysByPrefix = new HashMap<>();
+    for (RelationLookups.Lookup lookup : RelationLookups.findLookups(tokens)) {
+      if (lookup.acceptsVirtualOid() || !lookup.dependsOnRows()) {
+        continue;
+      }
+      // A gateway refuses COMMENT on a partition, so a name that the shard lacks gives the right
+      // NULL.
+      String prefix = lookup.readsComment() ? "pg_catalog." : REFUSED_NAME_PREFIX;
+      String nameArray =
+          arraysByPrefix.computeIfAbsent(
+              prefix,
+              _ ->
+                  parameterAdder.apply(
+                      formatNameArray(
+                          catalog,
+                          localShardId,
+                          partition -> prefix + Sql.quoteIdentifier(partition.name()))));
+      TokenRange name = lookup.name();
       String text = "(" + name + ")::pg_catalog.text";
       editor.replaceTokens(
           name,

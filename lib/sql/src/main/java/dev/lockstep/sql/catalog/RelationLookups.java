@@ -27,8 +27,9 @@ final class RelationLookups {
    *
    * @param acceptsVirtualOid false if the result may be printed, which is impossible for the
    *     virtual OID of another shard's partition
+   * @param readsComment whether the result is the object of obj_description or col_description
    */
-  record Lookup(TokenRange call, TokenRange name, boolean acceptsVirtualOid) {
+  record Lookup(TokenRange call, TokenRange name, boolean acceptsVirtualOid, boolean readsComment) {
     boolean dependsOnRows() {
       Node expression = Parser.parseExpression(name);
       return expression.containsKind(NodeKind.COLUMN) || expression.containsKind(NodeKind.SUBQUERY);
@@ -53,7 +54,13 @@ final class RelationLookups {
             tokens.get(start - 1).isSymbol("(")
                 && tokens.get(end).isSymbol(")")
                 && ComputedNames.NAME_FUNCTION.matcher(tokens.get(start - 2).value()).matches();
-        Lookup lookup = new Lookup(tokens.slice(start, end), name, isCompared || isSizeArgument);
+        Lookup lookup =
+            new Lookup(
+                tokens.slice(start, end),
+                name,
+                isCompared || isSizeArgument,
+                tokens.get(start - 1).isSymbol("(")
+                    && tokens.get(start - 2).value().matches("(obj|col)_description"));
         if (name.splitAtCommas().size() == 1
             && (name.size() > 1 || name.get(0).isIdentifier())
             && (isCompared

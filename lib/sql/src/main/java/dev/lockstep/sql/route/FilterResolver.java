@@ -32,7 +32,7 @@ final class FilterResolver implements RouteResolver {
       return new Route.CrossShard(
           query, filters.toShardLists(shardIdsBySource), parameters, evaluator);
     }
-    SplitWriteChecker.checkWrite(query, shardIds.cardinality(), context);
+    SplitWriteChecker.checkWrite(query, shardIds, context);
     return new Route.MultiShardWrite(
         shardIds.stream()
             .mapToObj(shardId -> new ShardStatement(shardId, sql, parameters))

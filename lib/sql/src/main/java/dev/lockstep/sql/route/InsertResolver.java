@@ -145,7 +145,7 @@ final class InsertResolver implements RouteResolver {
               ? new ShardStatement(rows.getFirst().getShardId(), sql, parameters)
               : renderStatement(rows, new ParameterMapper(parameters)));
     }
-    SplitWriteChecker.checkWrite(query, shardIds.cardinality(), context);
+    SplitWriteChecker.checkWrite(query, shardIds, context);
     Route.MultiShardWrite write =
         RoutedRow.splitRows(
             insert, rows, shardRows -> renderStatement(shardRows, new ParameterMapper(parameters)));

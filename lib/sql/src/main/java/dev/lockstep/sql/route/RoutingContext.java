@@ -6,6 +6,7 @@ import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.catalog.CatalogContext;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The client session, as far as routing depends on it. */
 public interface RoutingContext extends CatalogContext {
@@ -74,6 +75,12 @@ public interface RoutingContext extends CatalogContext {
    * @return {@code parameters} with the inferred types
    */
   List<Parameter> analyzeInsert(String sql, List<Parameter> parameters);
+
+  /** Like {@link #evaluateQuery}, but depends on no other shard than {@code shardId}. */
+  default List<@Nullable String> evaluateOnShard(
+      int shardId, String sql, List<Parameter> parameters) {
+    return evaluateQuery(sql, parameters, false);
+  }
 
   /** Returns a shard for a query that reads no table. A retry gets another one. */
   default int getAnyShardId() {

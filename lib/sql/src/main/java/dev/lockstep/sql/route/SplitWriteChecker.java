@@ -16,6 +16,7 @@ import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import dev.lockstep.sql.tree.Parser;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Refuses a write unless running a part of it on each shard has the effect of running it once. */
@@ -29,7 +30,7 @@ public final class SplitWriteChecker {
 
   private SplitWriteChecker() {}
 
-  static void checkWrite(ResolvedQuery query, int shardCount, RoutingContext context) {
+  static void checkWrite(ResolvedQuery query, BitSet shardIds, RoutingContext context) {
     ParsedQuery syntax = query.syntax();
     Node write = syntax.tree();
     if (syntax.isExplain()
@@ -39,7 +40,7 @@ public final class SplitWriteChecker {
         || syntax.getCommand() == Command.MERGE) {
       throw SqlException.createUnsupported(
           "a write on %d shards cannot read another table or use WITH, MERGE or EXPLAIN"
-              .formatted(shardCount),
+              .formatted(shardIds.cardinality()),
           "Restrict each partitioned table to one partition key value, or read the rows first and"
               + " write them in a second statement. Unpartitioned tables are on shard 0.");
     }
@@ -67,11 +68,11 @@ public final class SplitWriteChecker {
               + " USING or an uncorrelated subquery",
           "Pass its value as a parameter, or qualify its references to the table's columns.");
     }
-    checkOverloads(subqueries, context);
+    checkOverloads(subqueries, shardIds.nextSetBit(0), context);
   }
 
   /** The result is not cached, because no version changes when a routine is created. */
-  private static void checkOverloads(List<Node> subqueries, RoutingContext context) {
+  private static void checkOverloads(List<Node> subqueries, int shardId, RoutingContext context) {
     List<String> names =
         subqueries.stream()
             .flatMap(subquery -> subquery.findNodes(NodeKind.CALL).stream())
@@ -83,8 +84,8 @@ public final class SplitWriteChecker {
       return;
     }
     var overloads =
-        context.evaluateQuery(
-            VOLATILE_OVERLOAD_QUERY, List.of(Parameter.ofText(Sql.formatArray(names))), false);
+        context.evaluateOnShard(
+            shardId, VOLATILE_OVERLOAD_QUERY, List.of(Parameter.ofText(Sql.formatArray(names))));
     if (!overloads.isEmpty()) {
       throw SqlException.createUnsupported(
           "a write on several shards cannot call %s, which has a volatile overload, in FROM, USING or an uncorrelated subquery"

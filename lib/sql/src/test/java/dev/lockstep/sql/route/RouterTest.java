@@ -15,6 +15,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RouterTest {
   private final RoutingFixture fixture = new RoutingFixture();
 
+  @Test
+  void findsOverloadsOnAShardOfTheWrite() {
+    assertThat(
+            findShards(
+                "UPDATE t SET id = n FROM unnest('{1}'::int[]) n WHERE day IN ('2000-01-03',"
+                    + " '2000-01-04')"))
+        .containsExactly(2, 3);
+    assertThat(fixture.queriedShardIds).containsExactly(2);
+  }
+
   private List<Integer> findShards(String sql, Parameter... parameters) {
     return switch (fixture.resolveRoute(sql, parameters)) {
       case Route.SingleShard route -> List.of(route.statement().shardId());

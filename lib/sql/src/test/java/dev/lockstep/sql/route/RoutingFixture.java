@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Table {@code t} with partition {@code p<n>} for day {@code n + 1} of January 2000 on shard n. */
 final class RoutingFixture implements RoutingContext {
@@ -98,5 +99,12 @@ final class RoutingFixture implements RoutingContext {
   public List<String> queryShards(Map<Integer, String> sqlByShardId) {
     queriedShardIds.addAll(sqlByShardId.keySet());
     return List.of("{}");
+  }
+
+  @Override
+  public List<@Nullable String> evaluateOnShard(
+      int shardId, String sql, List<Parameter> parameters) {
+    queriedShardIds.add(shardId);
+    return List.of();
   }
 }

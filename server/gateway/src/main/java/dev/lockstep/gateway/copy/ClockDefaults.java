@@ -66,7 +66,8 @@ record ClockDefaults(Map<String, byte[]> valuesByColumn) {
                     (isBinary ? BINARY_QUERY : TEXT_QUERY)
                         .formatted("(" + expression + ")::" + type);
                 List<Parameter> parameters =
-                    List.of(Parameter.ofText(relation.getParentName()), Parameter.ofText(column));
+                    List.of(
+                        Parameter.ofText(relation.getQualifiedName()), Parameter.ofText(column));
                 String text =
                     session.evaluateQuery(addPrivilegeCheck(query), parameters, false).getFirst();
                 if (text != null) {

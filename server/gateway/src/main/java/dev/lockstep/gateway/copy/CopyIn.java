@@ -68,7 +68,7 @@ public final class CopyIn {
     this.copy = copy;
     this.relation = router.findRelation(copy.table());
     this.clockDefaults =
-        relation == null || (relation.partition() != null && !needsDefaults(relation))
+        relation == null || relation.partition() != null
             ? ClockDefaults.NONE
             : ClockDefaults.evaluateDefaults(session, relation, copy);
     String sql =
@@ -79,17 +79,6 @@ public final class CopyIn {
         PlannedQuery.getVersions(
             router.getCatalog(), relation == null ? List.of() : List.of(relation.table()));
     this.template = new StatementTemplate(sql, List.of(), versions, Access.APPEND, false);
-  }
-
-  /**
-   * Returns whether a COPY into {@code partition} can and must receive {@link ClockDefaults}. A
-   * single statement has only its shard's clock, and an adopted partition can have defaults of its
-   * own.
-   */
-  private boolean needsDefaults(ManagedRelation partition) {
-    return !session.getTransaction().isSingleStatement()
-        && !partition.table().isAdopted()
-        && !copy.options().values().containsKey("encoding");
   }
 
   /** Runs the COPY to its end and returns the command tag. */
@@ -110,20 +99,7 @@ public final class CopyIn {
       NameResolver.checkNotInternal(copy.table());
       startCopy(Session.HOME_SHARD_ID);
     } else if (relation.partition() != null) {
-      int shardId = relation.partition().shardId();
-      startCopy(shardId);
-      if (!clockDefaults.valuesByColumn().isEmpty()) {
-        CopyFormat format =
-            CopyFormat.fromOptions(
-                copy.options(),
-                copy.columns(),
-                session.getServices().settingValidator().getServerMajorVersion(session));
-        splitter =
-            new RowSplitter(
-                format,
-                clockDefaults.prependValues(
-                    format, (data, start, end) -> getCopy(shardId).writeData(data, start, end)));
-      }
+      startCopy(relation.partition().shardId());
     } else {
       List<Partition> partitions = relation.table().partitions();
       int firstShardId =

@@ -56,18 +56,26 @@ record RoutineStateFollower(Session session, ShardSession shardSession) {
         SELECT FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory') END
       """;
 
-  /** Returns the client's form of {@code shardPath}, or empty if the client has that path. */
+  /** Returns the client's form of {@code shardPath}, or empty if no routine has changed it. */
   private Optional<String> findChangedPath(String shardPath) {
     List<String> schemas = listClientSchemas(shardPath);
     String clientPath =
         session.getSettings().getOrDefault(SEARCH_PATH, SessionSettings.DEFAULT_SEARCH_PATH);
-    if (schemas.equals(listClientSchemas(clientPath))) {
+    if (schemas.equals(listClientSchemas(clientPath)) && !lacksNamespaces(shardPath)) {
       return Optional.empty();
     }
     return Optional.of(
         schemas.equals(SearchPath.parseSchemas(shardPath))
             ? shardPath
             : Sql.joinIdentifiers(schemas));
+  }
+
+  private boolean lacksNamespaces(String shardPath) {
+    List<String> schemas = SearchPath.parseSchemas(shardPath);
+    return schemas.contains("public")
+        && schemas.stream().noneMatch(NameResolver::isInternalNamespace)
+        && session.getServices().statements().getRouter().getCatalog().tables().stream()
+            .anyMatch(table -> !table.isAdopted());
   }
 
   /** Omits the namespaces of the sharded tables, which the agent inserts after public. */
@@ -110,6 +118,11 @@ record RoutineStateFollower(Session session, ShardSession shardSession) {
       session.getTransaction().getParticipants().pinProvisionally(shardSession);
     }
     if (!changedValues.isEmpty() && !session.getTransaction().isSingleStatement()) {
+      if (changedValues.containsKey(SEARCH_PATH)) {
+        // The agent inserts the namespaces only into a changed path.
+        session.assignSetting(SEARCH_PATH, "pg_catalog", true);
+        shardSession.executeSql("").awaitCompletion();
+      }
       changedValues.forEach((name, value) -> session.assignSetting(name, value, true));
       // The agent applies differences, so it must know the values before the client restores one.
       shardSession.executeSql("").awaitCompletion();

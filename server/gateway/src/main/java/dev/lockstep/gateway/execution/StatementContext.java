@@ -9,10 +9,13 @@ import dev.lockstep.gateway.routing.StatementCache;
 import dev.lockstep.gateway.schema.ChangesView;
 import dev.lockstep.gateway.schema.PartitionsView;
 import dev.lockstep.gateway.session.DirectPartitions;
+import dev.lockstep.gateway.session.EvaluationQuery;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.Versions;
@@ -190,6 +193,15 @@ record StatementContext(Session session, Versions versions) implements QueryCont
               session.completeDeferredWrites();
               return new QueryExecutor(session).describeOnShard(Session.HOME_SHARD_ID, template);
             });
+  }
+
+  @Override
+  public List<@Nullable String> evaluateOnShard(
+      int shardId, String sql, List<Parameter> parameters) {
+    try (ShardSession shard = session.openShardSession(shardId)) {
+      return new EvaluationQuery(shard, BoundStatement.ofSql(sql, parameters, Formats.TEXT))
+          .readValues();
+    }
   }
 
   @Override

@@ -13,10 +13,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A query whose result the gateway itself needs. Not thread-safe. */
-record EvaluationQuery(ShardSession session, BoundStatement statement) {
+public record EvaluationQuery(ShardSession session, BoundStatement statement) {
 
   /** Returns the first column of each row in text format. */
-  List<@Nullable String> readValues() {
+  public List<@Nullable String> readValues() {
     Response response = session.executeStatement(statement);
     List<@Nullable String> values = new ArrayList<>();
     for (Message row = response.readRow(); row != null; row = response.readRow()) {

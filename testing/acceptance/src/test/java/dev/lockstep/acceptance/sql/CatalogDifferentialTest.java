@@ -119,6 +119,11 @@ class CatalogDifferentialTest {
               + " NULL]) name";
       session.assertSameResult("SELECT name, to_regclass(name)" + names);
       session.assertSameResult(
+          "SELECT table_name, obj_description(to_regclass(table_name)),"
+              + " col_description(to_regclass('public.' || quote_ident(table_name)), 1) FROM"
+              + " information_schema.tables WHERE table_schema = 'public' AND table_name ~"
+              + " '^(tickets|kinds)'");
+      session.assertSameResult(
           "SELECT to_regclass(name)::text, count(*)" + names + " GROUP BY to_regclass(name)");
       session.assertSameResult(
           "SELECT name, found::text" + names + ", LATERAL to_regclass(name) found");

@@ -147,19 +147,8 @@ class QueryDifferentialTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          readings     | 2019 | text
-          readings     | 2019 | csv, DELIMITER ':'
-          readings     | 2019 | binary
-          readings_new | 2021 | text
-          readings_new | 2021 | csv, HEADER
-          readings_new | 2021 | binary
-          """)
-  void givesTheDefaultsOfACopyTheTransactionTime(String target, int firstYear, String format)
-      throws Exception {
+  @ValueSource(strings = {"text", "csv, DELIMITER ':'", "binary"})
+  void givesTheDefaultsOfACopyTheTransactionTime(String format) throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       executeAll(session, "BEGIN");
       assertThat(
@@ -172,11 +161,11 @@ class QueryDifferentialTest {
                     try {
                       copies.copyOut(
                           "COPY (SELECT -77, make_timestamptz(n, 6, 1, 0, 0, 0) FROM"
-                              + " generate_series(%1$d, %1$d + 2) n) TO STDOUT".formatted(firstYear)
+                              + " generate_series(2019, 2021) n) TO STDOUT"
                               + options,
                           data);
                       copies.copyIn(
-                          "COPY " + target + " (id, at) FROM STDIN" + options,
+                          "COPY readings (id, at) FROM STDIN" + options,
                           new ByteArrayInputStream(data.toByteArray()));
                     } catch (IOException failure) {
                       throw new UncheckedIOException(failure);
@@ -185,6 +174,27 @@ class QueryDifferentialTest {
                   }))
           .isTrue();
       executeAll(session, "SELECT at, created = now() FROM readings WHERE id = -77", "ROLLBACK");
+    }
+  }
+
+  @Test
+  void givesTheDefaultsOfACopyIntoAPartitionTheTransactionTime() throws Exception {
+    try (Connection gateway = FIXTURE.getGateway().openConnection(Map.of())) {
+      gateway.setAutoCommit(false);
+      gateway
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY readings_2020 (id, at) FROM STDIN", new StringReader("-79\t2020-06-01\n"));
+      boolean isEqual =
+          Jdbc.queryOne(
+              gateway,
+              "SELECT created = now() FROM readings_2020 WHERE id = -79",
+              row -> row.getBoolean(1));
+      gateway.rollback();
+      expectFailure(
+          "sql-14: the defaults of a COPY into one partition read the clock of its shard",
+          AssertionError.class,
+          () -> assertThat(isEqual).isTrue());
     }
   }
 
