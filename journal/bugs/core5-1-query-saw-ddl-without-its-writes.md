@@ -8,7 +8,17 @@
   tables that can match a partition with a pending drop waits for that drop, also if it does not read its shard.
 - **Rejected:** Waiting in the shard before every statement stalls all reads of shard 0 until the slowest shard has swapped. Committing the writes
   while the drop waits shows both copies to the reader that delays it, so nothing is sent while a drop is pending.
-- **Cost:** One round trip per shard after each catalog change. A join now waits for a drop on an unavailable shard.
+- **Cost:** One more round trip, on shard 0 after a catalog change, and on each shard after a drop. A join now waits for a drop on an unavailable shard.
 - **Limits, from reading the code:** The window remains between two statements of which the second names only one sharded table, for a transaction
   that has already used the partition's table, and while an unrelated drop is pending.
 - **Tests:** `TransactionIsolationTest.readsADropTogetherWithTheWritesOfItsTransaction`, `readsAChangeTogetherWithTheWritesOfItsTransaction`.
+
+## Found in this fix by a model tester of the gateway
+
+- **gateway6-6, fixed:** A routine read the unpartitioned table. A call of a user's routine now counts as a second table. The change's test has the case.
+- **gateway6-8, narrowed:** The extra statement also waits for unrelated commits in doubt, so the first join after any catalog change stalled during a
+  fault. It is now sent only to shard 0 for unpartitioned tables and routines, and to other shards after a drop in a joined table. It has no test in
+  the repository; the tester's script was repeated.
+- **gateway6-7, open:** One `DROP` names two partitions, and a reader delays one. A query then sees the other as dropped, without the transaction's
+  writes. Committing them would show both copies to that reader, and waiting for every pending drop would stall each join during a retention job.
+  `TransactionIsolationTest.readsTheWritesOfADropThatWaitsForAnotherPartition` is expected to fail.

@@ -9,6 +9,7 @@ import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.gateway.routing.StatementTraits;
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.ContendedRows;
+import dev.lockstep.gateway.session.MigrationWrites;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
@@ -167,7 +168,7 @@ final class QueryExecutor {
       return attemptQuery(router, bound, false);
     }
     loadColumnOrigins(query, route);
-    awaitMigrationWrites(query, route);
+    awaitMigrationWrites(execution, query, route);
     Transaction transaction = session.getTransaction();
     if (!(route instanceof Route.SingleShard)) {
       transaction.getParticipants().completeDeferredWrites();
@@ -233,9 +234,10 @@ final class QueryExecutor {
     return result;
   }
 
-  private void awaitMigrationWrites(PlannedQuery query, Route route) {
+  private void awaitMigrationWrites(Execution execution, PlannedQuery query, Route route) {
     QueryPlan plan = query.plan();
-    if (plan.readsOnlyCatalog() || plan.getTables().size() < (plan.hasUserRelation() ? 1 : 2)) {
+    boolean readsUnsharded = plan.hasUserRelation() || execution.getTraits().callsUserRoutine();
+    if (plan.readsOnlyCatalog() || plan.getTables().size() < (readsUnsharded ? 1 : 2)) {
       return;
     }
     List<Integer> shardIds =
@@ -244,11 +246,19 @@ final class QueryExecutor {
           case Route.InsertSelect insert -> getReadShardIds(insert.source());
           default -> Route.getWriteStatements(route).stream().map(ShardStatement::shardId).toList();
         };
+    long catalogVersion = query.versions().catalogVersion();
+    long dropVersion =
+        plan.getTables().size() > 1
+            ? MigrationWrites.findDropVersion(session, plan.getTables())
+            : -1;
     for (int shardId : shardIds) {
+      // The other writes of a change's transaction concern only unpartitioned tables.
+      long requiredVersion =
+          readsUnsharded && shardId == Session.HOME_SHARD_ID ? catalogVersion : dropVersion;
       session
           .getServices()
           .migrationWrites()
-          .awaitWrites(session, shardId, query.versions().catalogVersion());
+          .awaitWrites(session, shardId, requiredVersion, catalogVersion);
     }
   }
 

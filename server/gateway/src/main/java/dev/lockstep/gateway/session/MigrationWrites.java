@@ -1,6 +1,8 @@
 package dev.lockstep.gateway.session;
 
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.DropRecord;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
@@ -19,9 +21,21 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class MigrationWrites {
   private final Map<Integer, Long> visibleVersionsByShardId = new ConcurrentHashMap<>();
 
-  /** Precedes a statement on {@code shardId} that was routed by {@code catalogVersion}. */
-  public void awaitWrites(Session session, int shardId, long catalogVersion) {
-    if (visibleVersionsByShardId.getOrDefault(shardId, -1L) >= catalogVersion
+  /** Returns the catalog version of the last recorded drop in {@code tables}, or -1. */
+  public static long findDropVersion(Session session, List<Table> tables) {
+    return session.getServices().statements().getRouter().getCatalog().drops().stream()
+        .filter(drop -> tables.stream().anyMatch(table -> table.tableId() == drop.tableId()))
+        .mapToLong(DropRecord::catalogVersion)
+        .max()
+        .orElse(-1);
+  }
+
+  /**
+   * Precedes a statement on {@code shardId} that was routed by {@code catalogVersion}, and needs
+   * the writes of the DDL up to {@code requiredVersion}. It also waits for any commit in doubt.
+   */
+  public void awaitWrites(Session session, int shardId, long requiredVersion, long catalogVersion) {
+    if (visibleVersionsByShardId.getOrDefault(shardId, -1L) >= requiredVersion
         || hasPendingDrop(session)) {
       return;
     }

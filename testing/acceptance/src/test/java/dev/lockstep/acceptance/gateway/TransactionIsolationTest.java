@@ -457,6 +457,37 @@ class TransactionIsolationTest {
   }
 
   @Test
+  void readsTheWritesOfADropThatWaitsForAnotherPartition() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable("probe");
+        Connection client = GATEWAY.createTable("probe_total");
+        Connection holder = GATEWAY.openConnection(0)) {
+      String dropped = findPartition(job, "probe", 1);
+      String delayed = findPartition(job, "probe", 2);
+      String total = findPartition(job, "probe_total", 1);
+      Jdbc.execute(job, "INSERT INTO probe VALUES (" + getFirstId(dropped) + ")");
+      Jdbc.execute(holder, "BEGIN; SELECT * FROM probe WHERE id = " + getFirstId(delayed));
+      Jdbc.execute(job, "BEGIN; INSERT INTO probe_total VALUES (" + getFirstId(total) + ")");
+      Future<Long> commit =
+          executor.submit(
+              () -> Jdbc.update(job, "DROP TABLE " + dropped + ", " + delayed + "; COMMIT"));
+      awaitDropRecord(client, dropped);
+      String count =
+          queryText(
+              client,
+              "SELECT (SELECT count(*) FROM probe WHERE id = %d) + (SELECT count(*) FROM %s)"
+                  .formatted(getFirstId(dropped), total));
+      Jdbc.execute(holder, "COMMIT");
+      commit.get();
+
+      expectFailure(
+          "gateway6-7: a query misses the writes of a drop that still waits for another partition",
+          AssertionError.class,
+          () -> assertThat(count).isEqualTo("1"));
+    }
+  }
+
+  @Test
   void readsAChangeTogetherWithTheWritesOfItsTransaction() throws Exception {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection job = GATEWAY.createTable("shifted");
@@ -467,11 +498,16 @@ class TransactionIsolationTest {
       String migration =
           "BEGIN; UPDATE shift SET value = value + 1;"
               + " ALTER TABLE shifted ALTER amount TYPE int USING amount + 1; COMMIT";
-      for (int index = 0; index < 3; index++) {
+      Jdbc.execute(
+          job, "CREATE FUNCTION get_shift() RETURNS int STABLE LANGUAGE sql AS 'TABLE shift'");
+      for (int index = 0; index < 4; index++) {
+        String prefix =
+            index % 2 == 0
+                ? "SELECT amount - value FROM shift, "
+                : "SELECT amount - get_shift() FROM ";
         Future<Long> commit = executor.submit(() -> Jdbc.update(job, migration));
         while (!commit.isDone()) {
-          assertThat(queryText(client, "SELECT amount - value FROM shift, " + partition))
-              .isEqualTo("0");
+          assertThat(queryText(client, prefix + partition)).isEqualTo("0");
         }
         commit.get();
       }
