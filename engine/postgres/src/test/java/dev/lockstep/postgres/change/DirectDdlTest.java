@@ -396,6 +396,19 @@ class DirectDdlTest {
   }
 
   @Test
+  void followsAnAttachedIndexThatTakesTheNameOfOneWithOtherOptions() throws Exception {
+    table.executeOnBoth("CREATE INDEX ON t (v); CREATE INDEX ON t (v, id) WITH (fillfactor = 70)");
+    ChangeExecution change = table.buildChange(DDL);
+
+    table.executeOnBoth(
+        "ALTER INDEX p0_v_idx RENAME TO p0_v_old; ALTER INDEX p0_v_id_idx RENAME TO p0_v_idx");
+
+    change.drainSnapshots(NO_HOOK);
+    change.prepare(NO_HOOK);
+    table.swapAndCompare(change);
+  }
+
+  @Test
   void renamedKeyColumnFailsTheCopyBeforeItsVote() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
 

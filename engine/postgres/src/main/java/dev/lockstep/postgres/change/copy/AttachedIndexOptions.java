@@ -47,9 +47,13 @@ record AttachedIndexOptions(Map<IndexKey, TableProperty> properties) {
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 
-  /** Returns the statements that give each index the parameters that it has in {@code expected}. */
-  List<String> buildUpdate(AttachedIndexOptions expected) {
+  /**
+   * Returns the statements that give each index the parameters that it has in {@code expected}. An
+   * index that {@code difference} keeps has them already, possibly under another name.
+   */
+  List<String> buildUpdate(AttachedIndexOptions expected, IndexDifference difference) {
     return properties.entrySet().stream()
+        .filter(entry -> !difference.keepsIndex(entry.getKey().name()))
         .flatMap(
             entry -> {
               TableProperty target = expected.properties.get(entry.getKey());

@@ -36,6 +36,10 @@ final class IndexDifference {
         && newNames.entrySet().stream().allMatch(entry -> entry.getKey().equals(entry.getValue()));
   }
 
+  boolean keepsIndex(String actualName) {
+    return newNames.containsKey(actualName);
+  }
+
   /** Returns the indexes to create, in an order in which each parent attaches its own children. */
   List<IndexDefinition> getMissingIndexes() {
     return missing.stream()

@@ -153,15 +153,17 @@ record ShadowReconciler(
   }
 
   private boolean applyTarget(Target target) throws SQLException, InterruptedException {
+    ShadowSchema expected = target.schema();
+    ShadowSchema actual = connections.callWithConnection(this::readSchema);
     List<String> optionUpdates =
         connections
             .callWithConnection(connection -> AttachedIndexOptions.readOptions(connection, layout))
-            .buildUpdate(target.indexOptions());
+            .buildUpdate(
+                target.indexOptions(), new IndexDifference(actual.indexes(), expected.indexes()));
     if (!optionUpdates.isEmpty()) {
       runWithoutWriters(connection -> VerbatimSql.executeAll(connection, optionUpdates));
+      actual = connections.callWithConnection(this::readSchema);
     }
-    ShadowSchema expected = target.schema();
-    ShadowSchema actual = connections.callWithConnection(this::readSchema);
     IndexDifference indexes = new IndexDifference(actual.indexes(), expected.indexes());
     List<String> removals = new ArrayList<>(indexes.buildDropsAndRenames(layout));
     subtractConstraints(actual, expected)
