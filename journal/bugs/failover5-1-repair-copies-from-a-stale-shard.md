@@ -6,7 +6,7 @@
   repair had been interrupted then counted as intact and served as the source. The repair drops no object, but it replaces routines, and
   grants and revokes memberships.
 - **Fix:** a second shard without a recorded loss is compared, shard 0 if possible. If it agrees with the repaired shard on something that the
-  source would modify, nothing is copied, and the command names the object and exits with 1.
+  source would modify, [that object](engine5-3-one-conflict-prevents-the-repair.md) is not copied, and the command names it and exits with 1.
 - **Rejected:** letting the majority win. Two stale shards can agree.
 - **Limit:** without a second such shard there is no comparison. `verify` reports the routines that differ.
 - **Test:** `AdministrationTest.repairCopiesNothingFromAShardThatDiffersFromItsPeers`.

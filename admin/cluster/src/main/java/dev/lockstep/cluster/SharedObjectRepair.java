@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -60,16 +61,26 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
 
   private Optional<String> copyObjects(int sourceId, Connection target, int witnessId)
       throws SQLException {
-    try (Connection source = cluster.connectToPrimary(sourceId)) {
-      Optional<String> conflict = findConflict(source, target, witnessId);
-      if (conflict.isPresent()) {
-        return Optional.of(
-            "nothing was copied, because shards %d and %d differ in: %s"
-                .formatted(sourceId, witnessId, getFirstLine(conflict.get())));
+    try (Connection source = cluster.connectToPrimary(sourceId);
+        Connection witness = cluster.connectToPrimary(witnessId)) {
+      Set<String> conflicts = findConflicts(source, target, witness);
+      Optional<String> conflict =
+          conflicts.stream()
+              .findFirst()
+              .map(
+                  sql ->
+                      "shards %d and %d differ in: %s"
+                          .formatted(sourceId, witnessId, getFirstLine(sql)));
+      if (conflict.isPresent() && !SharedObjects.containsPrivileges(witness, source)) {
+        // A stale source would restore revoked privileges.
+        return conflict.map(cause -> "nothing was copied, because " + cause);
       }
-      addEnumValues(source, target);
-      revokeMemberships(source, target);
-      SharedObjects.copyObjects(source, target);
+      addEnumValues(source, target, conflicts);
+      revokeMemberships(source, target, conflicts);
+      SharedObjects.copyObjects(source, target, conflicts);
+      if (conflict.isPresent()) {
+        return conflict.map(cause -> "some objects were not copied, because " + cause);
+      }
       List<String> obsolete = readDefinitions(target);
       obsolete.removeAll(readDefinitions(source));
       if (shardId == 0) {
@@ -88,25 +99,22 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
   }
 
   /**
-   * Returns a statement that the copy would apply or revoke although shard {@code witnessId} agrees
-   * with {@code target}. The source can be stale too: the timeline forgets a loss after a recovery
-   * of the metadata, or after many events.
+   * Returns the statements that the copy would apply or revoke although {@code witness} contradicts
+   * {@code source}. The source can be stale too: the timeline forgets a loss after a recovery of
+   * the metadata, or after many events.
    */
-  private Optional<String> findConflict(Connection source, Connection target, int witnessId)
+  private static Set<String> findConflicts(Connection source, Connection target, Connection witness)
       throws SQLException {
     Set<String> sourceStatements = readStatements(source);
     Set<String> targetStatements = readStatements(target);
-    try (Connection witness = cluster.connectToPrimary(witnessId)) {
-      Set<String> witnessStatements = readStatements(witness);
-      return Stream.concat(
-              sourceStatements.stream()
-                  .filter(
-                      sql -> !targetStatements.contains(sql) && !witnessStatements.contains(sql)),
-              targetStatements.stream()
-                  .filter(sql -> sql.startsWith("GRANT ") && witnessStatements.contains(sql))
-                  .filter(sql -> !sourceStatements.contains(sql)))
-          .findFirst();
-    }
+    Set<String> witnessStatements = readStatements(witness);
+    return Stream.concat(
+            sourceStatements.stream()
+                .filter(sql -> !targetStatements.contains(sql) && !witnessStatements.contains(sql)),
+            targetStatements.stream()
+                .filter(sql -> sql.startsWith("GRANT ") && witnessStatements.contains(sql))
+                .filter(sql -> !sourceStatements.contains(sql)))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   private static Set<String> readStatements(Connection shard) throws SQLException {
@@ -129,8 +137,13 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
         .toList();
   }
 
-  private static void addEnumValues(Connection source, Connection target) throws SQLException {
-    List<EnumType> currentTypes = readEnumTypes(source);
+  private static void addEnumValues(Connection source, Connection target, Set<String> conflicts)
+      throws SQLException {
+    List<EnumType> currentTypes = new ArrayList<>(readEnumTypes(source));
+    currentTypes.removeIf(
+        type ->
+            conflicts.stream()
+                .anyMatch(sql -> sql.startsWith("CREATE TYPE " + type.name() + " AS ")));
     for (EnumType old : readEnumTypes(target)) {
       for (EnumType current : currentTypes) {
         // A renamed value is no addition.
@@ -165,9 +178,11 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
         row -> new EnumType(row.getString(1), List.of((String[]) row.getArray(2).getArray())));
   }
 
-  private static void revokeMemberships(Connection source, Connection target) throws SQLException {
+  private static void revokeMemberships(Connection source, Connection target, Set<String> conflicts)
+      throws SQLException {
     List<String> obsolete = new ArrayList<>(SharedObjects.readRoleStatements(target));
     obsolete.removeAll(SharedObjects.readRoleStatements(source));
+    obsolete.removeAll(conflicts);
     for (String statement : obsolete) {
       if (statement.startsWith("GRANT ")) {
         String revocation =

@@ -12,6 +12,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The server side of the types, routines, extensions and roles that every one of Lockstep's own
@@ -104,6 +105,12 @@ public final class SharedObjects {
    * shard 0 only if there is no other, or {@code target} would get routines that its peers lack.
    */
   public static void copyObjects(Connection source, Connection target) throws SQLException {
+    copyObjects(source, target, Set.of());
+  }
+
+  /** Like {@link #copyObjects(Connection, Connection)}, but omits {@code excludedStatements}. */
+  public static void copyObjects(
+      Connection source, Connection target, Set<String> excludedStatements) throws SQLException {
     Jdbc.runInTransaction(
         source,
         transaction ->
@@ -113,7 +120,7 @@ public final class SharedObjects {
         target,
         transaction -> {
           List<RoutineFlags.Flag> flags = RoutineFlags.mergeFlags(source, transaction);
-          createObjects(source, transaction);
+          createObjects(source, transaction, excludedStatements);
           List<String> scripts = new ArrayList<>(ClientPrivileges.readSharedScripts(source));
           scripts.removeAll(ClientPrivileges.readSharedScripts(transaction));
           executeInDependencyOrder(transaction, scripts);
@@ -121,6 +128,16 @@ public final class SharedObjects {
           RoutineFlags.replaceFlags(transaction, flags);
           Jdbc.execute(transaction, APPLY_DEFAULT_GRANTS);
         });
+  }
+
+  /** Returns whether {@code witness} has each privilege and routine flag of {@code source}. */
+  public static boolean containsPrivileges(Connection witness, Connection source)
+      throws SQLException {
+    return ClientPrivileges.readSharedScripts(witness)
+            .containsAll(ClientPrivileges.readSharedScripts(source))
+        && RoutineFlags.readFlags(witness)
+            .orElse(List.of())
+            .containsAll(RoutineFlags.readFlags(source).orElse(List.of()));
   }
 
   /**
@@ -133,7 +150,7 @@ public final class SharedObjects {
         target,
         transaction -> {
           Savepoint savepoint = transaction.setSavepoint();
-          createObjects(source, transaction);
+          createObjects(source, transaction, Set.of());
           List<String> overloads =
               SharedDefinitions.findShadowingOverloads(
                   Jdbc.queryList(source, SharedDefinitions.OVERLOAD_QUERY, row -> row.getString(1)),
@@ -144,8 +161,10 @@ public final class SharedObjects {
         });
   }
 
-  private static void createObjects(Connection source, Connection transaction) throws SQLException {
-    for (String sql : findMissingStatements(source, transaction, QUERY_ROLES)) {
+  private static void createObjects(
+      Connection source, Connection transaction, Set<String> excludedStatements)
+      throws SQLException {
+    for (String sql : findMissingStatements(source, transaction, QUERY_ROLES, excludedStatements)) {
       Jdbc.execute(
           transaction,
           SharedObjectStatement.parseStatement(TokenRange.tokenize(sql)).orElseThrow().sql());
@@ -156,20 +175,26 @@ public final class SharedObjects {
     // routines, and a routine that differs is replaced once all exist.
     executeInDependencyOrder(
         transaction,
-        findMissingStatements(source, transaction, SharedDefinitions.OBJECT_QUERY).stream()
+        findMissingStatements(
+                source, transaction, SharedDefinitions.OBJECT_QUERY, excludedStatements)
+            .stream()
             .sorted(Comparator.comparing(sql -> sql.matches("(?s)(CREATE|ALTER) DOMAIN .*")))
             .toList());
     executeInDependencyOrder(
         transaction,
-        findMissingStatements(source, transaction, SharedDefinitions.OBJECT_QUERY).stream()
+        findMissingStatements(
+                source, transaction, SharedDefinitions.OBJECT_QUERY, excludedStatements)
+            .stream()
             .filter(sql -> sql.startsWith("CREATE OR REPLACE "))
             .toList());
   }
 
   private static List<String> findMissingStatements(
-      Connection source, Connection target, String query) throws SQLException {
+      Connection source, Connection target, String query, Set<String> excludedStatements)
+      throws SQLException {
     List<String> missing = new ArrayList<>(Jdbc.queryList(source, query, row -> row.getString(1)));
     missing.removeAll(Jdbc.queryList(target, query, row -> row.getString(1)));
+    missing.removeAll(excludedStatements);
     return missing;
   }
 
