@@ -87,6 +87,17 @@ public record SharedObjectStatement(String sql, @Nullable String commandTag, boo
         .toList();
   }
 
+  /** Returns whether a string other than a routine's body has a keyword such as {@code now}. */
+  public boolean hasRelativeTimeConstant() {
+    TokenRange tokens = TokenRange.tokenize(sql);
+    for (int index = 1; index < tokens.size(); index++) {
+      if (RelativeTime.isConstant(tokens.get(index)) && !tokens.get(index - 1).isWord("as")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean isRoleStatement() {
     return commandTag != null;
   }

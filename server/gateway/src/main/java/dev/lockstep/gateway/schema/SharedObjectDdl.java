@@ -92,6 +92,7 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions, MetadataCli
     if (!statement.isBlock()) {
       PostgresException error = executeOnOtherShards(statement.sql());
       if (error == null) {
+        checkTimeConstants(statement, earlierDifferences);
         return commandTag;
       } else if (statement.isRoleStatement()
           || !SharedDefinitions.isMissingDependency(error.getSqlState())) {
@@ -119,6 +120,17 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions, MetadataCli
       copyMissingTypes();
     }
     return commandTag;
+  }
+
+  /** Throws 0A000 if shards 0 and 1 have stored different values for a constant such as 'now'. */
+  private void checkTimeConstants(SharedObjectStatement statement, Set<String> earlierDifferences) {
+    if (statement.hasRelativeTimeConstant()
+        && !earlierDifferences.containsAll(
+            subtractDefinitions(1, 0, SharedDefinitions.OBJECT_QUERY))) {
+      throw SqlException.createUnsupported(
+          "a constant such as 'now' or 'today' would differ between shards",
+          "Use now(), current_date or an explicit time.");
+    }
   }
 
   /**

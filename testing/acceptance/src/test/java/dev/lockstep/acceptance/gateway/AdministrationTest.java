@@ -60,6 +60,47 @@ class AdministrationTest {
   }
 
   @Test
+  void repairCopiesTheRoutinesOnWhichItsSourcesAgree() throws Exception {
+    ClusterConnection cluster = GATEWAY.getCluster().getConnection();
+    String rate = "CREATE OR REPLACE FUNCTION public.get_rate() RETURNS int RETURN ";
+    String tax = "CREATE OR REPLACE FUNCTION public.get_tax() RETURNS int RETURN ";
+    try (Connection gateway = GATEWAY.openConnection(0);
+        Connection source = cluster.connectToPrimary(1);
+        Connection target = cluster.connectToPrimary(2)) {
+      Jdbc.execute(gateway, rate + 2);
+      Jdbc.execute(gateway, tax + 2);
+      try {
+        Jdbc.execute(source, "SET ROLE lockstep_routine; " + tax + 1);
+        Jdbc.execute(target, "SET ROLE lockstep_routine; " + rate + 1);
+
+        Optional<String> problem = new SharedObjectRepair(cluster, 2).repairObjects();
+
+        assertThat(queryText(target, "SELECT concat(public.get_rate(), public.get_tax())"))
+            .isEqualTo("22");
+        assertThat(problem.orElseThrow()).contains("shards 1 and 0 differ", "get_tax");
+      } finally {
+        Jdbc.execute(gateway, "DROP FUNCTION get_rate, get_tax");
+      }
+    }
+  }
+
+  @Test
+  void refusesATimeConstantThatDiffersBetweenShards() throws Exception {
+    String function =
+        "CREATE FUNCTION get_time(timestamptz DEFAULT %s) RETURNS timestamptz RETURN $1";
+    String domain = "CREATE DOMAIN creation_time AS timestamptz DEFAULT %s";
+    try (Connection gateway = GATEWAY.openConnection(0)) {
+      for (String template : List.of(function, domain)) {
+        assertThatThrownBy(() -> Jdbc.execute(gateway, template.formatted("'now'")))
+            .hasMessageContaining("would differ between shards");
+        // A remainder of the refused statement would cause a duplicate_object error.
+        Jdbc.execute(gateway, template.formatted("'now'::text::timestamptz"));
+      }
+      Jdbc.execute(gateway, "CREATE TYPE urgency AS ENUM ('now', 'tomorrow')");
+    }
+  }
+
+  @Test
   void maintainsAListOfTablesOrTheWholeDatabase() throws Exception {
     String countQuery =
         "SELECT concat(analyze_count, vacuum_count) FROM pg_stat_user_tables ORDER BY relname";
