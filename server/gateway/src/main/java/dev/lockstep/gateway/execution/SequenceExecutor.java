@@ -77,7 +77,7 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
   /** Like {@link #checkNoShardedCall}, for the body of a routine or DO block. */
   static void checkRoutineCode(Session session, TokenRange code) {
     for (int index = findNextCall(code, 0); index >= 0; index = findNextCall(code, index)) {
-      TokenRange name = getSequenceArgument(code, index);
+      TokenRange name = getSequenceArgument(code, index).stripParentheses();
       if (!isUnshardedLiteral(session, name) && !isUnshardedSerial(session, name)) {
         throw SqlException.createUnsupported(
             "setval in a routine or DO block could modify a sharded sequence on one server only",

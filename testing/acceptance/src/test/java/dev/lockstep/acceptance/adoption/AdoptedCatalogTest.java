@@ -390,6 +390,9 @@ class AdoptedCatalogTest {
           DO $$ BEGIN
             PERFORM setval('counters_id_seq', 5), setval(pg_get_serial_sequence('counters', 'id'), 7);
           END $$;
+          CREATE FUNCTION skip_counters() RETURNS bigint RETURN setval(pg_get_serial_sequence('counters', 'id'), 9);
+          SELECT skip_counters();
+          DROP FUNCTION skip_counters;
           DROP TABLE counters
           """);
     } finally {
