@@ -12,3 +12,4 @@
 - **Cost:** A generator of ids that reads `now()` instead of `clock_timestamp()` is refused as the default of a new column.
 - **Second fix:** A column that only a later group added had another time than the shared one in the same row. Later groups now plan with the
   first group's time. A user's STABLE function that reads `now()` still sees the time of the first plan that adds its column.
+  `ChangePlanningTest.groupsOfAConvergenceShareTheTimeOfAStableFunction` is expected to fail.

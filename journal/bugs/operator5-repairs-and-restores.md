@@ -14,6 +14,6 @@
 is now repeated on the new primary.
 
 **Limit.** No shard has a routine that was both created and replaced after the copy. A change that used it stays BLOCKED until the operator
-installs that body.
+installs that body. The option `--replaced-routine` of the same script is expected to fail.
 
 **Cost.** The command, and so the shard's clients, wait twice for up to 10 minutes for the repeated changes.

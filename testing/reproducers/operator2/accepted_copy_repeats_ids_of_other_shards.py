@@ -4,6 +4,7 @@
 Expected (SQ8): no generated id equals that of a surviving row, and an explicit id near the limit exhausts nothing.
 The command is killed once it has recorded the acceptance. The shard, which has old sequences and an old routine, must
 refuse clients until a repetition has finished. --uninterrupted lets the first command finish beside a waiting client.
+--replaced-routine (open): a lost change has used a routine that was both created and replaced after the copy.
 """
 
 import sys
@@ -31,7 +32,10 @@ LOST_CHANGES = [
     SET_RATE.format("convert_cost", 3),
     "ALTER TABLE costs ALTER amount TYPE bigint USING convert_cost(amount)",
 ]
-IS_INTERRUPTED = "--uninterrupted" not in sys.argv
+IS_ROUTINE_REPLACED = "--replaced-routine" in sys.argv
+IS_INTERRUPTED = "--uninterrupted" not in sys.argv and not IS_ROUTINE_REPLACED
+if IS_ROUTINE_REPLACED:
+    LOST_CHANGES = [*LOST_CHANGES[-2:], SET_RATE.format("convert_cost", 4)]
 
 
 def start_acceptance(cluster):
@@ -93,6 +97,10 @@ def run_trial():
             ):
                 return True, f"the dropped overload is not reported (operator5-5): {repetition.stderr}"
         wait_until(lambda: try_statement(cluster, INSERT_AGAIN), 120, "an insert into shard 0")
+        if IS_ROUTINE_REPLACED:
+            command.wait()
+            is_readable = try_statement(cluster, "SELECT max(amount) FROM costs")
+            return not is_readable, f"costs is readable: {is_readable}; {command.stderr.read()}"
         if not IS_INTERRUPTED and command.wait() != 0:
             raise RuntimeError(f"accept-data-loss exited with {command.returncode}: {command.stderr.read()}")
         if not IS_INTERRUPTED:

@@ -11,6 +11,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TimeZone;
 import org.assertj.core.data.Percentage;
@@ -178,6 +179,33 @@ class ChangePlanningTest {
     } finally {
       TimeZone.setDefault(original);
     }
+  }
+
+  /** Plans two groups of servers as ChangePreflight.previewConvergence does. */
+  @Test
+  void groupsOfAConvergenceShareTheTimeOfAStableFunction() throws Exception {
+    Jdbc.execute(
+        table.openSession(POSTGRES.getAdminLogin()),
+        "CREATE FUNCTION public.get_start_time() RETURNS timestamptz STABLE RETURN now()");
+    String ddl = "ALTER TABLE t ADD updated timestamptz DEFAULT public.get_start_time()";
+    Map<String, String> literals = new HashMap<>();
+    var _ = table.planChange(ddl, ChangePlan.getTimeSettings(literals)).shareLiterals(literals);
+
+    Map<String, String> constants =
+        table
+            .planChange(
+                ddl + ", ADD created timestamptz DEFAULT public.get_start_time()",
+                ChangePlan.getTimeSettings(literals))
+            .shareLiterals(literals)
+            .constants();
+
+    String createdKey = ChangePlan.DEFAULT_PREFIX + "0:created";
+    String updatedKey = ChangePlan.DEFAULT_PREFIX + "0:updated";
+    assertThat(constants).containsKeys(createdKey, updatedKey);
+    OpenBug.expectFailure(
+        "operator2-10: a STABLE function reads another now() in each group of a convergence",
+        AssertionError.class,
+        () -> assertThat(constants.get(createdKey)).isEqualTo(constants.get(updatedKey)));
   }
 
   @Test
