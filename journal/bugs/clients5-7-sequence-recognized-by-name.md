@@ -11,3 +11,4 @@
 - **Tests:** `CatalogDifferentialTest.readsAStandaloneSequenceWithTheNameOfAShardedColumn`, two queries of
   `answersTheFurthestPositionOfASequence`, and `AdoptedCatalogTest.readsTheSequenceThatTheSearchPathSelects`.
 - **Cost:** One more query on shard 0 for such a read. A standalone sequence with such a name can be read only while every shard answers.
+  A write on several shards with `pg_sequence_last_value` gets `0A000`, where each shard had used its own value (gateway6-4, found by a model tester of the gateway).

@@ -14,7 +14,7 @@ shard. Skipping the overload check during a restore: `verify` would then fail fo
 accepted, and of which one is valid on all shards, is restored only into a single shard. No fix exists for that pair: the other shards cannot have
 the overload that depends on a table of shard 0, and would silently call the other one.
 
-**Tests.** `BackupTest.failsOnWhatARestoreCouldNotRecreate`, `operator/round_trip_of_all_objects.py`. The last check of
-`BackupTest.restoresABackupOfFormatVersion1` restores such an existing backup, and is expected to fail.
+**Tests.** `BackupTest.failsOnWhatARestoreCouldNotRecreate`, `operator/round_trip_of_all_objects.py`.
+`BackupTest.restoresAStoredRegclassOfAShardedTable` restores such an existing backup, and is expected to fail.
 
 **Cost.** `backup` reads each `regclass` column once more.

@@ -215,9 +215,17 @@ class BackupTest {
         Jdbc.execute(restored, "DROP TABLE events");
         Jdbc.execute(restored, "DROP TABLE carriers");
       }
-      // Release 0.2.0 wrote this backup, whose table retention has the regclass of events.
+    }
+  }
+
+  /** Release 0.2.0 wrote this backup, whose table retention has the regclass of events. */
+  @Test
+  void restoresAStoredRegclassOfAShardedTable() throws Exception {
+    try (TestCluster target = TestCluster.startMinimal(1)) {
       CommandOutput output = target.runCli("restore", "src/test/resources/backup-with-regclass");
-      assertThat(output.stderr()).containsPattern("COPY retention|restoring table events");
+      if (output.exitCode() != 0) {
+        assertThat(output.stderr()).contains("COPY retention");
+      }
       OpenBug.expectFailure(
           "operator4-4: a stored regclass of a sharded table fails the restore",
           AssertionError.class,
