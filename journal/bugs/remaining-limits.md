@@ -22,16 +22,15 @@
 
 ## Analysed and open
 
-No code was tried for these. The test was run, and is expected to fail.
+No code was tried for these. The first one's test was run, and is expected to fail.
 
 | Case | What a fix needs | Test |
 |---|---|---|
 | An in-place change rejects writes before its vote, and an abort leaves an `attnum` gap (LE3) | PostgreSQL validates only a constraint that it enforces, and never reuses a column's number. Without [early rules](../../docs/in-place.md#early-rules), the swap must scan the table under its lock, or the change must copy it, as `--strategy copy` does. | `InPlaceChangeTest.undecidedConstraintRejectsNoWrite`; none for the gap |
-| `verify` omits indexes (LE6) | `amcheck`, which only a superuser can install, and which has no check for most index methods. It would be a new feature. | None |
+| `verify` checks the [pages of an index](LE6-verify-omits-indexes.md), but does not compare it with its table (LE6) | `amcheck`, which only a superuser can install, and which has no check for most index methods. It would be a new feature. | None |
 
 ## Not attempted
 
 | Case | Note |
 |---|---|
 | A direct connection to one of Lockstep's own servers keeps a retired namespace | It is no documented interface. The [cause](../stale-search-path.md) is in PostgreSQL, and only the connection itself can assign its path again. `SwapGateTest` shows it. Revoking the retired table's privileges would not stop its owner or a superuser. |
-| PostgreSQL accepts a login with a revoked certificate and the current password | [Fixed in part](revocation-1-revoked-certificates-kept-working.md) |
