@@ -35,6 +35,16 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
       WHERE typnamespace = 'public'::regnamespace GROUP BY typname
       """;
 
+  private static final String QUERY_REINDEX_SCRIPTS =
+      """
+      SELECT DISTINCT format('SET LOCAL ROLE %s; REINDEX INDEX %s.%I',
+        relowner::regrole, relnamespace::regnamespace, relname)
+      FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+        JOIN pg_depend ON (classid, objid) = (c.tableoid, c.oid)
+        JOIN pg_proc p ON (refclassid, refobjid) = (p.tableoid, p.oid)
+      WHERE relkind = 'i' AND relpersistence <> 't' AND indisvalid AND proowner = to_regrole('lockstep_routine')
+      """;
+
   private record EnumType(String name, List<String> labels) {}
 
   /** Returns what the operator must still correct, or nothing. */
@@ -78,6 +88,7 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
       addEnumValues(source, target, conflicts);
       revokeMemberships(source, target, conflicts);
       SharedObjects.copyObjects(source, target, conflicts);
+      rebuildFunctionIndexes(target);
       if (conflict.isPresent()) {
         return conflict.map(cause -> "some objects were not copied, because " + cause);
       }
@@ -115,6 +126,16 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
                 .filter(sql -> sql.startsWith("GRANT ") && witnessStatements.contains(sql))
                 .filter(sql -> !sourceStatements.contains(sql)))
         .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /**
+   * A repeated change can have built an index with an old function body. All indexes on clients'
+   * functions are rebuilt, because an interrupted repair may have replaced that body already.
+   */
+  private static void rebuildFunctionIndexes(Connection target) throws SQLException {
+    for (String script : Jdbc.queryList(target, QUERY_REINDEX_SCRIPTS, row -> row.getString(1))) {
+      Jdbc.runInTransaction(target, transaction -> Jdbc.execute(transaction, script));
+    }
   }
 
   private static Set<String> readStatements(Connection shard) throws SQLException {

@@ -85,6 +85,32 @@ class AdministrationTest {
   }
 
   @Test
+  void repairRebuildsIndexesThatWereBuiltWithAnOldFunctionBody() throws Exception {
+    ClusterConnection cluster = GATEWAY.getCluster().getConnection();
+    String function = "CREATE OR REPLACE FUNCTION get_weight(int) RETURNS int IMMUTABLE RETURN ";
+    String query = "SELECT count(*) FROM %s WHERE get_weight(id) = 2";
+    try (Connection gateway = GATEWAY.createTable("parcels")) {
+      try {
+        Jdbc.execute(gateway, function + 1);
+        Jdbc.execute(gateway, "CREATE TABLE crates AS SELECT 1 AS id");
+        Jdbc.execute(gateway, "INSERT INTO parcels VALUES (1)");
+        Jdbc.execute(gateway, "CREATE INDEX ON parcels (get_weight(id))");
+        Jdbc.execute(gateway, "CREATE INDEX ON crates (get_weight(id))");
+        Jdbc.execute(gateway, function + 2);
+        Jdbc.execute(gateway, "SET enable_seqscan = off");
+
+        assertThat(new SharedObjectRepair(cluster, 0).repairObjects()).isEmpty();
+
+        assertThat(queryText(gateway, query.formatted("parcels"))).isEqualTo("1");
+        assertThat(queryText(gateway, query.formatted("crates"))).isEqualTo("1");
+      } finally {
+        Jdbc.execute(gateway, "DROP TABLE parcels");
+        Jdbc.execute(gateway, "DROP TABLE IF EXISTS crates");
+      }
+    }
+  }
+
+  @Test
   void refusesATimeConstantThatDiffersBetweenShards() throws Exception {
     String function =
         "CREATE FUNCTION get_time(timestamptz DEFAULT %s) RETURNS timestamptz RETURN $1";
