@@ -11,6 +11,7 @@
 - **Cost:** One more round trip, on shard 0 after a catalog change, and on each shard after a drop. A join now waits for a drop on an unavailable shard.
 - **Limits, from reading the code:** The window remains between two statements of which the second names only one sharded table, for a transaction
   that has already used the partition's table, and while an unrelated drop is pending.
+  `TransactionIsolationTest.readsTheWritesOfADropInATransactionThatHasUsedTheTable` shows the second, and is expected to fail. The others have no test.
 - **Tests:** `TransactionIsolationTest.readsADropTogetherWithTheWritesOfItsTransaction`, `readsAChangeTogetherWithTheWritesOfItsTransaction`.
 
 ## Found in this fix by a model tester of the gateway

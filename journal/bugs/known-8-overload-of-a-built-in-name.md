@@ -13,7 +13,8 @@ A description cannot distinguish an overload with the built-in aggregate's resul
 
 **Second fix.** A volatile overload counted as built in, so each shard evaluated it in an uncorrelated subquery of a write. Such a write now
 searches `pg_proc` for the unqualified names in those subqueries, and gets 0A000, as for any other user-defined function there.
-A harmless overload with the default volatility is refused too. The search does not see the uncommitted DDL of the write's own transaction.
+A harmless overload with the default volatility is refused too. The search does not see the uncommitted DDL of the write's own transaction
+(`QueryDifferentialTest.evaluatesAVolatileOverloadOfItsOwnTransactionOnce` is expected to fail).
 Test: `QueryDifferentialTest.evaluatesAVolatileOverloadOnce`. It costs such a write one catalog query.
 That query first ran on shard 0, so a write on other shards waited while it was paused (gateway6-1, found by a model tester of the gateway). It now
 runs on a shard of the write (`RouterTest.findsOverloadsOnAShardOfTheWrite`).

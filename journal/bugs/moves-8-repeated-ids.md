@@ -14,6 +14,7 @@
 | clients5-11 | `"setval"(…)`, or a database in the sequence's name, on adopted servers (a model tester of the clients) | Neither form was recognized. | The first is handled like `setval`; the second gets `0A000`. |
 
 **Remaining.** As in sql-3, a routine that only a trigger, view or default reaches is not examined.
+`AdoptedCatalogTest.advancesASequenceOnAllServersOrNoneInAView` is expected to fail.
 
 **Tests.** `moves/{restore_after_remove_shards_repeats_id,setval_during_add_shards}.py`, `sql/adopted_types_and_sequences.py`,
 `adoption/shared_sequences.py`, `BackupTest`.

@@ -1,5 +1,6 @@
 package dev.lockstep.acceptance.adoption;
 
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -401,6 +402,38 @@ class AdoptedCatalogTest {
             .get(shardId)
             .executeAsAdmin(
                 "DROP FUNCTION skip_ids; SELECT setval('public.events_id_seq', %s)"
+                    .formatted(positions.get(shardId)));
+      }
+    }
+  }
+
+  @Test
+  void advancesASequenceOnAllServersOrNoneInAView() throws Exception {
+    for (PlainServer server : SERVERS) {
+      server.executeAsAdmin(
+          """
+          CREATE FUNCTION reserve_ids() RETURNS bigint SECURITY DEFINER RETURN setval('public.events_id_seq', 900000);
+          CREATE VIEW id_reservation AS SELECT reserve_ids();
+          GRANT SELECT ON id_reservation TO lockstep_app
+          """);
+    }
+    List<String> positions =
+        queryServers("SELECT last_value || ', ' || is_called FROM public.events_id_seq");
+    String advancedQuery = "SELECT last_value >= 900000 FROM public.events_id_seq";
+    try (Connection gateway = connectAsOperator()) {
+      assertThat(queryServers(advancedQuery)).containsOnly("f");
+      Jdbc.execute(gateway, "SELECT * FROM id_reservation");
+      List<String> advanced = queryServers(advancedQuery);
+      expectFailure(
+          "sql-18: setval in a routine that only a view reaches runs on one server",
+          AssertionError.class,
+          () -> assertThat(advanced).containsOnly(advanced.getFirst()));
+    } finally {
+      for (int shardId = 0; shardId < SERVERS.size(); shardId++) {
+        SERVERS
+            .get(shardId)
+            .executeAsAdmin(
+                "DROP FUNCTION reserve_ids CASCADE; SELECT setval('public.events_id_seq', %s)"
                     .formatted(positions.get(shardId)));
       }
     }

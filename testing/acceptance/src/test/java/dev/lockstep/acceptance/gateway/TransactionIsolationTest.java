@@ -472,6 +472,7 @@ class TransactionIsolationTest {
           executor.submit(
               () -> Jdbc.update(job, "DROP TABLE " + dropped + ", " + delayed + "; COMMIT"));
       awaitDropRecord(client, dropped);
+      refreshCatalog(client);
       String count =
           queryText(
               client,
@@ -482,6 +483,40 @@ class TransactionIsolationTest {
 
       expectFailure(
           "gateway6-7: a query misses the writes of a drop that still waits for another partition",
+          AssertionError.class,
+          () -> assertThat(count).isEqualTo("1"));
+    }
+  }
+
+  @Test
+  void readsTheWritesOfADropInATransactionThatHasUsedTheTable() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable("gauge");
+        Connection client = GATEWAY.createTable("gauge_total");
+        Connection observer = GATEWAY.openConnection(0);
+        Connection holder = GATEWAY.openConnection(0)) {
+      String kept = findPartition(job, "gauge", 0);
+      String dropped = findPartition(job, "gauge", 2);
+      String total = findPartition(job, "gauge_total", 1);
+      Jdbc.execute(job, "INSERT INTO gauge VALUES (" + getFirstId(dropped) + ")");
+      Jdbc.execute(client, "BEGIN; SELECT * FROM gauge WHERE id = " + getFirstId(kept));
+      Jdbc.execute(holder, "BEGIN; SELECT * FROM gauge WHERE id = " + getFirstId(dropped));
+      Jdbc.execute(job, "BEGIN; INSERT INTO gauge_total VALUES (" + getFirstId(total) + ")");
+      Future<Long> commit =
+          executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
+      awaitDropRecord(observer, dropped);
+      refreshCatalog(observer);
+      String count =
+          queryText(
+              client,
+              "SELECT (SELECT count(*) FROM gauge WHERE id = %d) + (SELECT count(*) FROM %s)"
+                  .formatted(getFirstId(dropped), total));
+      Jdbc.execute(client, "COMMIT");
+      Jdbc.execute(holder, "COMMIT");
+      commit.get();
+
+      expectFailure(
+          "core5-1: a transaction that has used the table sees a drop without its writes",
           AssertionError.class,
           () -> assertThat(count).isEqualTo("1"));
     }
@@ -564,6 +599,11 @@ class TransactionIsolationTest {
     String query =
         "SELECT count(*) FROM lockstep.partitions WHERE partition_name = '" + partition + "'";
     await().atMost(Duration.ofMinutes(1)).until(() -> queryText(connection, query).equals("0"));
+  }
+
+  /** A gateway reads the newest catalog before it reports a key without a partition. */
+  private static void refreshCatalog(Connection connection) {
+    assertSqlState("23514", () -> Jdbc.execute(connection, "INSERT INTO account VALUES (9000)"));
   }
 
   private static String findPartition(Connection connection, String table, int shardId)

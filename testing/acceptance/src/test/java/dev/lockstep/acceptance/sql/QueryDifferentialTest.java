@@ -246,6 +246,26 @@ class QueryDifferentialTest {
   }
 
   @Test
+  void evaluatesAVolatileOverloadOfItsOwnTransactionOnce() throws Exception {
+    try (Connection gateway = FIXTURE.getGateway().openConnection(Map.of())) {
+      gateway.setAutoCommit(false);
+      Jdbc.execute(gateway, "CREATE FUNCTION sqrt(uuid) RETURNS float8 VOLATILE RETURN random()");
+      List<Double> ratios =
+          Jdbc.queryList(
+              gateway,
+              "UPDATE events SET ratio = (SELECT sqrt(md5('')::uuid)) RETURNING ratio",
+              row -> row.getDouble(1));
+      gateway.rollback();
+
+      assertThat(ratios).isNotEmpty();
+      expectFailure(
+          "known-8: each shard evaluates a volatile overload that the transaction has created",
+          AssertionError.class,
+          () -> assertThat(ratios.stream().distinct()).hasSize(1));
+    }
+  }
+
+  @Test
   void evaluatesAVolatileOverloadOnce() throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of());
         Connection gateway = FIXTURE.getGateway().openConnection(Map.of())) {
