@@ -4,6 +4,7 @@
 Expected (SQ8): no generated id equals that of a surviving row, and an explicit id near the limit exhausts nothing.
 The command is killed once it has recorded the acceptance. The shard, which has old sequences and an old routine, must
 refuse clients until a repetition has finished. --uninterrupted lets the first command finish beside a waiting client.
+--drained does the same without the switchover to the preferred replica, which would restart a failed change (ci7-1).
 --replaced-routine (open): a lost change has used a routine that was both created and replaced after the copy.
 """
 
@@ -33,9 +34,12 @@ LOST_CHANGES = [
     "ALTER TABLE costs ALTER amount TYPE bigint USING convert_cost(amount)",
 ]
 IS_ROUTINE_REPLACED = "--replaced-routine" in sys.argv
-IS_INTERRUPTED = "--uninterrupted" not in sys.argv and not IS_ROUTINE_REPLACED
+IS_DRAINED = "--drained" in sys.argv
+IS_INTERRUPTED = "--uninterrupted" not in sys.argv and not IS_ROUTINE_REPLACED and not IS_DRAINED
 if IS_ROUTINE_REPLACED:
     LOST_CHANGES = [*LOST_CHANGES[-2:], SET_RATE.format("convert_cost", 4)]
+if IS_DRAINED:
+    LOST_CHANGES.append("ALTER TABLE fees ADD CHECK (convert_cost(amount) > 0)")  # This one runs in place.
 
 
 def start_acceptance(cluster):
@@ -78,9 +82,13 @@ def run_trial():
             )
             cluster.create_table("prices", partition_count=2, row_count=100_000)
             cluster.create_table("costs", partition_count=2, row_count=10)
+        if IS_DRAINED:
+            cluster.create_table("fees", partition_count=2, row_count=10)
         copy_replica(cluster, 0)
         execute_statements(cluster, *(["DROP FUNCTION get_rate(int)"] if IS_INTERRUPTED else LOST_CHANGES))
         execute_statements(cluster, INSERT_ROWS, "INSERT INTO events VALUES (1, 2147483647)", SET_FEE.format(2))
+        if IS_DRAINED:
+            wait_until(lambda: cluster.run_command("cluster", "drain", "shard-0").returncode == 0, 120, "the drain")
         restore_old_replica(cluster, 0)
         wait_until(lambda: start_acceptance(cluster), 60, "accept-data-loss")
         command = cluster.processes[-1]
@@ -102,7 +110,7 @@ def run_trial():
             is_readable = try_statement(cluster, "SELECT max(amount) FROM costs")
             return not is_readable, f"costs is readable: {is_readable}; {command.stderr.read()}"
         if not IS_INTERRUPTED and command.wait() != 0:
-            raise RuntimeError(f"accept-data-loss exited with {command.returncode}: {command.stderr.read()}")
+            return True, f"accept-data-loss exited with {command.returncode}: {command.stderr.read()}"
         if not IS_INTERRUPTED:
             for table in ("prices", "costs"):
                 amounts = cluster.log_statement(f"SELECT max(amount) FROM {table}")

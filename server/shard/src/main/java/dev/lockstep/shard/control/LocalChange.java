@@ -69,6 +69,10 @@ final class LocalChange {
     externalFailure = failure;
   }
 
+  StoredState.StoredChange getStoredChange() {
+    return stored;
+  }
+
   void setStoredChange(StoredState.StoredChange change) {
     stored = change;
   }
@@ -129,6 +133,15 @@ final class LocalChange {
   boolean isCommitted() {
     Decision decision = record.decision();
     return decision != null && decision.outcome() == Outcome.COMMIT;
+  }
+
+  /**
+   * Returns whether a committed change has failed before its work on any partition, as when an
+   * accepted copy lacks a routine. Unlike the failure of a row, this is cheap to repeat.
+   */
+  boolean hasFailedPlanning() {
+    BuildProgress progress = execution.getProgress();
+    return isCommitted() && progress.failure() != null && progress.partitions().isEmpty();
   }
 
   boolean isAborted() {

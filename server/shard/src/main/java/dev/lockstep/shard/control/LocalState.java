@@ -111,6 +111,14 @@ final class LocalState {
     return change;
   }
 
+  /** Discards the in-memory state of {@code change}, as a restart would. */
+  synchronized void reopenChange(LocalChange change) throws SQLException {
+    LocalChange successor = new LocalChange(change.getRecord(), engine, peers, stored);
+    successor.setStoredChange(change.getStoredChange());
+    change.getExecution().close();
+    changes.put(change.getRecord().changeId(), successor);
+  }
+
   void closeChange(LocalChange change) {
     changes.remove(change.getRecord().changeId());
     change.getExecution().close();

@@ -64,6 +64,12 @@ record OperationExecutor(
     }
     reloadState(operation.tableId(), result instanceof OperationResult.Unfinished);
     state.findChange(operation.changeId()).ifPresent(change -> change.setPreparing(false));
+    if (result instanceof OperationResult.Failed && operation.action().precedesVote()) {
+      state
+          .findChange(operation.changeId())
+          .filter(LocalChange::hasFailedPlanning)
+          .ifPresent(this::discardFailure);
+    }
     // The coordinator repeats DRAIN with every poll.
     if (result instanceof OperationResult.Done && operation.action() != ShardAction.DRAIN) {
       LOG.info(
@@ -78,6 +84,15 @@ record OperationExecutor(
       }
     }
     return result;
+  }
+
+  /** An execution keeps its first failure, but a committed change must outlast the cause. */
+  private void discardFailure(LocalChange change) {
+    try {
+      state.reopenChange(change);
+    } catch (SQLException failure) {
+      LOG.debug("shard={} cannot reopen a change; its next attempt does", shardId, failure);
+    }
   }
 
   /** Interrupts an operation that an ABORT has made useless, because the rollback waits for it. */

@@ -1,0 +1,14 @@
+# ci7-1: a repeated change stayed BLOCKED after its missing routine was restored
+
+- **Found by:** A test: CI failed once on `accepted_copy_repeats_ids_of_other_shards.py --uninterrupted`. That run's output was lost, so this
+  cause is inferred: it gives the same result, and its wait of 20 s fits the run's 75 s against the usual 50 to 60.
+- **Symptom:** `accept-data-loss` exited with 1, and the shard did not serve a table whose lost change needed a routine that the copy lacked.
+- **Cause:** An execution keeps its first permanent failure, because a running change must then abort. A committed one cannot. Since the fix of
+  [operator5-4](operator5-repairs-and-restores.md), the command lets such a change fail before it copies the routine. Only the switchover to the
+  preferred replica, 10 s after its rebuild, discarded that failure. If it came before the copy of the routine, or never, the failure stayed.
+- **Failed attempt to reproduce it:** 36 runs on a loaded machine passed. The log of a passing run showed `42883` after the routine existed.
+- **Fix:** The agent reopens a committed change that has failed before its work on any partition.
+- **Rejected:** Reopening after every failure. A row that violates the change would repeat a long build without end, and the status would
+  mostly show that build instead of the cause. That case still needs the documented restart.
+- **Test:** The same script with `--drained`, which prevents the switchover, for a copy and for a change in place.
+- **Cost:** A shard that is BLOCKED in this way plans the change, and logs its failure, once a second.
