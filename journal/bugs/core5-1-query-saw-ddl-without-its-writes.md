@@ -18,8 +18,9 @@
 
 - **gateway6-6, fixed:** A routine read the unpartitioned table. A call of a user's routine now counts as a second table. The change's test has the case.
 - **gateway6-8, narrowed:** The extra statement also waits for unrelated commits in doubt, so the first join after any catalog change stalled during a
-  fault. It is now sent only to shard 0 for unpartitioned tables and routines, and to other shards after a drop in a joined table. It has no test in
-  the repository; the tester's script was repeated.
+  fault. It is now sent only to shard 0 for unpartitioned tables and routines, and to other shards after a drop in a joined table.
+  `TransactionIsolationTest.joinsAfterADropWhileACommitOfAnotherTableIsInDoubt` shows the latter, and is expected to fail.
+  Shard 0 decides each commit that includes it, so only a transaction with DDL can be in doubt there.
 - **gateway6-7, open:** One `DROP` names two partitions, and a reader delays one. A query then sees the other as dropped, without the transaction's
   writes. Committing them would show both copies to that reader, and waiting for every pending drop would stall each join during a retention job.
   `TransactionIsolationTest.readsTheWritesOfADropThatWaitsForAnotherPartition` is expected to fail.

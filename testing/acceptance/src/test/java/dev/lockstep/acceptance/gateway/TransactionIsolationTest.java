@@ -6,9 +6,11 @@ import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -578,6 +580,113 @@ class TransactionIsolationTest {
       Jdbc.execute(client, "COMMIT");
       drop.get();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          delaying_read  | 42P01 | SELECT * FROM delaying_read_1
+          delaying_write | 23514 | INSERT INTO delaying_write VALUES (1001)
+          """)
+  void usesAPartitionOrGetsARetryableErrorWhileDelayingItsDrop(
+      String table, String actualSqlState, String sql) throws Exception {
+    try (Connection job = GATEWAY.createTable(table);
+        Connection holder = GATEWAY.openConnection(0)) {
+      Future<Throwable> drop = startDelayedDrop(job, holder, table + "_1");
+      Throwable failure = catchThrowable(() -> Jdbc.execute(holder, sql));
+      Jdbc.execute(holder, "ROLLBACK");
+      drop.get();
+      awaitConfirmedDrops();
+
+      expectFailure(
+          "gaps7-3: a transaction that delays a drop already lacks the partition",
+          actualSqlState,
+          () -> {
+            if (failure != null
+                && !(failure instanceof SQLException error
+                    && "40001".equals(error.getSQLState()))) {
+              throw failure;
+            }
+          });
+    }
+  }
+
+  /** Shard 1 decides the commit, and a lock on its decisions keeps that in doubt on shard 2. */
+  @Test
+  void joinsAfterADropWhileACommitOfAnotherTableIsInDoubt() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection client = GATEWAY.createTable("trimmed");
+        Connection writer = GATEWAY.createTable("undecided");
+        Connection holder = GATEWAY.openConnection(0);
+        Connection observer = GATEWAY.getCluster().connectToShard(1);
+        Connection locker = GATEWAY.getCluster().connectToShard(1)) {
+      String dropped = findPartition(client, "trimmed", 0);
+      String join =
+          "SELECT count(*) FROM %s JOIN %s USING (id)"
+              .formatted(findPartition(client, "trimmed", 2), findPartition(client, "account", 2));
+      String insert =
+          "BEGIN; INSERT INTO undecided VALUES (%d), (%d); COMMIT"
+              .formatted(
+                  getFirstId(findPartition(client, "undecided", 1)),
+                  getFirstId(findPartition(client, "undecided", 2)));
+      // The gateway must keep the catalog of this drop, and know that no drop is pending.
+      awaitConfirmedDrops();
+      long dropVersion = readCatalog().version() + 1;
+      Future<Throwable> drop = startDelayedDrop(client, holder, dropped);
+      Jdbc.execute(holder, "COMMIT");
+      drop.get();
+      awaitConfirmedDrops();
+      Jdbc.execute(client, "SELECT * FROM trimmed WHERE id = " + getFirstId(dropped));
+
+      Jdbc.execute(locker, "BEGIN; LOCK lockstep_transaction.decision_v1 IN SHARE MODE");
+      Future<Long> commit = executor.submit(() -> Jdbc.update(writer, insert));
+      Callable<Boolean> isInDoubt =
+          () ->
+              queryText(
+                      observer,
+                      "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND"
+                          + " query ~ 'record_commit_v1'")
+                  .equals("1");
+      await().atMost(Duration.ofMinutes(1)).until(() -> commit.isDone() || isInDoubt.call());
+      Future<String> count = executor.submit(() -> queryText(client, join));
+      Throwable failure = catchThrowable(() -> count.get(3, TimeUnit.SECONDS));
+      assumeTrue(isInDoubt.call() && readCatalog().version() == dropVersion);
+      Jdbc.execute(locker, "ROLLBACK");
+      // The resolver of shard 2 can now abort the commit, so neither result is checked.
+      await().atMost(Duration.ofMinutes(1)).until(() -> commit.isDone() && count.isDone());
+
+      expectFailure(
+          "gateway6-8: the first join after a drop waits for an unrelated commit in doubt",
+          AssertionError.class,
+          () -> assertThat(failure).isNull());
+    }
+  }
+
+  /**
+   * Returns once gateway 0 routes without {@code partition}, whose drop waits for the transaction
+   * that this begins on {@code holder}. The result is the error of the DROP, or null.
+   */
+  private static Future<Throwable> startDelayedDrop(
+      Connection job, Connection holder, String partition) throws SQLException {
+    Jdbc.execute(holder, "BEGIN; SELECT * FROM " + partition);
+    FutureTask<Throwable> drop =
+        new FutureTask<>(() -> catchThrowable(() -> Jdbc.execute(job, "DROP TABLE " + partition)));
+    Thread.startVirtualThread(drop);
+    try (Connection observer = GATEWAY.openConnection(0)) {
+      awaitDropRecord(observer, partition);
+      refreshCatalog(observer);
+    }
+    return drop;
+  }
+
+  private static void awaitConfirmedDrops() {
+    await().atMost(Duration.ofMinutes(1)).until(() -> readCatalog().drops().isEmpty());
+  }
+
+  private static Catalog readCatalog() {
+    return GATEWAY.getCluster().getConnection().metadata().query(new Query.GetCatalog());
   }
 
   /** Commits {@code holder}, which delays a drop, once {@code query} has ended or waited 2 s. */
