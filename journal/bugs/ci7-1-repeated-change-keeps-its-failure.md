@@ -1,7 +1,8 @@
-# ci7-1: a repeated change stayed BLOCKED after its missing routine was restored
+# ci7-1, operator7-2: a repeated change stayed BLOCKED after its missing routine was restored
 
 - **Found by:** A test: CI failed once on `accepted_copy_repeats_ids_of_other_shards.py --uninterrupted`. That run's output was lost, so this
-  cause is inferred: it gives the same result, and its wait of 20 s fits the run's 75 s against the usual 50 to 60.
+  cause is inferred: it gives the same result, and its wait of 20 s fits the run's 75 s against the usual 50 to 60. A model tester of the operator's
+  tools found the bug independently.
 - **Symptom:** `accept-data-loss` exited with 1, and the shard did not serve a table whose lost change needed a routine that the copy lacked.
 - **Cause:** An execution keeps its first permanent failure, because a running change must then abort. A committed one cannot. Since the fix of
   [operator5-4](operator5-repairs-and-restores.md), the command lets such a change fail before it copies the routine. Only the switchover to the
@@ -10,5 +11,6 @@
 - **Fix:** The agent reopens a committed change that has failed before its work on any partition.
 - **Rejected:** Reopening after every failure. A row that violates the change would repeat a long build without end, and the status would
   mostly show that build instead of the cause. That case still needs the documented restart.
-- **Test:** The same script with `--drained`, which prevents the switchover, for a copy and for a change in place.
+- **Test:** The same script with `--drained`, which prevents the switchover, for a copy and for a change in place. With the fix, 42 runs of
+  the other two options passed in a modified build whose switchover came after a random 1.5 to 8.5 s.
 - **Cost:** A shard that is BLOCKED in this way plans the change, and logs its failure, once a second.

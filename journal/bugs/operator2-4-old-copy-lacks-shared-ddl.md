@@ -5,7 +5,7 @@
 - **Cause:** the metadata has no record of DDL on shared objects, so the shard cannot repeat it.
 - **Fix (partial):** the command copies routines, types, enum values, routine grants and memberships from a serving shard that has lost
   nothing. It exits with 1 if an object was altered otherwise or dropped.
-- **Limit:** nothing is copied if no intact shard serves, until the command is repeated; that needs a log of this DDL in the metadata.
+- **Limit:** nothing is copied if every shard has a loss; that needs a log of this DDL in the metadata.
   Clients [wait for the command](operator3-6-accepted-copy-repeats-ids.md).
 - **Test:** `testing/reproducers/operator2/accepted_copy_lacks_shared_ddl.py`. `accepted_copy_repeats_ids_of_other_shards.py` repeats
   the command.

@@ -10,5 +10,6 @@
 - **Limits:** the shard serves unrepaired if the command has reported a failure, if the timeline is lost, or while a starting primary cannot read
   it. Holding clients then would leave the last resort without an exit, or make every failover depend on one more quorum read.
 - **Test:** `operator2/accepted_copy_repeats_ids_of_other_shards.py`, also with `--uninterrupted`.
+  `operator2/accepted_copy_is_repaired_without_source.py --source-stays-down` is expected to fail on the first limit.
 - **Cost:** the command scans each table that owns a sequence, and clients wait for that and for the acceptance of other shards. One metadata
   query when a primary starts. A new metadata command, and an optional field of `AcceptDataLoss`.

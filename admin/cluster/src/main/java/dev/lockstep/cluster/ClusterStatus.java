@@ -93,6 +93,11 @@ public record ClusterStatus(
         readShards(connection, nodes, placements, includePasswords));
   }
 
+  /** Returns the shards that wait for {@code cluster accept-data-loss}. */
+  public List<Integer> listUnacceptedShardIds() {
+    return shards.stream().filter(shard -> shard.unprovenCopy() != null).map(Shard::id).toList();
+  }
+
   private static List<String> formatUrls(List<SqlEndpoint> endpoints, boolean includePasswords) {
     return endpoints.stream().map(endpoint -> endpoint.formatUrl(includePasswords)).toList();
   }

@@ -28,6 +28,8 @@ import java.util.stream.Stream;
  */
 public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration SOURCE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String QUERY_ENUM_VALUES =
       """
       SELECT format('public.%I', typname), array_agg(enumlabel::text ORDER BY enumsortorder)
@@ -49,13 +51,17 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
 
   /** Returns what the operator must still correct, or nothing. */
   public Optional<String> repairObjects() throws InterruptedException {
-    List<Integer> intactIds = listIntactShards();
+    List<Integer> intactIds;
+    try {
+      intactIds = awaitIntactShards();
+    } catch (IOException failure) {
+      return Optional.of("nothing was copied, because " + failure.getMessage());
+    }
     if (intactIds.isEmpty()) {
       return Optional.empty();
     }
     int sourceId = intactIds.getFirst();
-    if (!Polling.waitUntil(
-        START_TIMEOUT, Duration.ofMillis(100), () -> cluster.isShardServing(shardId))) {
+    if (!Polling.waitUntil(START_TIMEOUT, POLL_INTERVAL, () -> cluster.isShardServing(shardId))) {
       return Optional.of("shard " + shardId + " has not started serving");
     }
     try {
@@ -148,13 +154,31 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
     return statement.lines().findFirst().orElseThrow();
   }
 
-  /** Returns the serving shards without a recorded loss, with shard 0 last. */
+  /** Returns the intact shards that serve, or none if all other shards have a loss too. */
+  private List<Integer> awaitIntactShards() throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + SOURCE_TIMEOUT.toNanos();
+    while (true) {
+      List<Integer> intactIds = listIntactShards();
+      List<Integer> servingIds = intactIds.stream().filter(cluster::isShardServing).toList();
+      if (!servingIds.isEmpty()
+          || ClusterStatus.readStatus(cluster, false)
+              .listUnacceptedShardIds()
+              .containsAll(intactIds)) {
+        return servingIds;
+      } else if (System.nanoTime() - deadline > 0) {
+        throw new IOException(
+            "none of the shards %s serves; repeat this command once one does".formatted(intactIds));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Returns the other shards without a recorded loss, with shard 0 last. */
   private List<Integer> listIntactShards() {
     List<TimelineEvent> events = cluster.metadata().query(new Query.GetTimeline()).events();
     return cluster.config().listMemberIds().stream()
         .filter(id -> id != shardId && events.stream().noneMatch(event -> event.isDataLossOf(id)))
         .sorted(Comparator.comparing(id -> id == 0))
-        .filter(cluster::isShardServing)
         .toList();
   }
 

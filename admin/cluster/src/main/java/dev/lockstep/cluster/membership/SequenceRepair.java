@@ -85,7 +85,6 @@ public record SequenceRepair(ClusterConnection cluster) {
   }
 
   private boolean hasUnacceptedLoss() throws IOException, InterruptedException {
-    return ClusterStatus.readStatus(cluster, false).shards().stream()
-        .anyMatch(shard -> shard.unprovenCopy() != null);
+    return !ClusterStatus.readStatus(cluster, false).listUnacceptedShardIds().isEmpty();
   }
 }
