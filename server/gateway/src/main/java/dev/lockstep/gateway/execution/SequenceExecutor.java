@@ -57,6 +57,12 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
         : name;
   }
 
+  /** The text of such a column is a number, which the shard that has read it must resolve. */
+  private static boolean isOidColumn(TokenRange name) {
+    return name.get(name.size() - 1).isWord("oid")
+        && (name.size() == 1 || (name.size() == 3 && name.get(1).isSymbol(".")));
+  }
+
   private static boolean isUnshardedLiteral(Session session, TokenRange name) {
     return name.size() == 1
         && name.get(0).kind() == Token.Kind.STRING
@@ -119,7 +125,7 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
     String argumentQuery =
         "SELECT (%s)::text AS name, (%s)::int8 AS value, (%s)::bool AS is_called %s"
             .formatted(
-                name,
+                isOidColumn(name) ? name + "::regclass" : name,
                 arguments.get(1),
                 arguments.size() == 3 ? arguments.get(2) : "true",
                 tokens.sliceFrom(tokens.skipGroup(listIndex)));
