@@ -12,5 +12,6 @@
 - **Regression (gateway6-2, the same tester):** That also refused `obj_description(to_regclass(name))` over all tables. The comment functions
   now get NULL for such a partition, which is wrong only if a direct client has commented on it.
 - **Limit:** That array has no sequences and no indexes of partitions, and a set-returning argument is not translated.
-- **Test:** The last queries of `catalog.sql`, in `CatalogDifferentialTest`.
+- **Test:** The last queries of `catalog.sql`, in `CatalogDifferentialTest`. `AdoptedCatalogTest.readsTheCommentOfAPartitionThatAColumnNames`
+  shows the missing comment, and is expected to fail.
 - **Cost:** One more round trip to shard 0 for each such call.

@@ -363,6 +363,24 @@ class AdoptedCatalogTest {
   }
 
   @Test
+  void readsTheCommentOfAPartitionThatAColumnNames() throws Exception {
+    try (Connection gateway = connectAsOperator()) {
+      createPartition(2, 80);
+      SERVERS.get(2).executeAsAdmin("COMMENT ON TABLE events_80 IS 'archived'");
+      assertThat(countRows(gateway, "SELECT FROM events WHERE bucket = 80")).isOne();
+      String query =
+          "SELECT FROM unnest('{events_80}'::text[]) name"
+              + " WHERE obj_description(to_regclass(%s), 'pg_class') = 'archived'";
+      assertThat(countRows(gateway, query.formatted("'events_80'"))).isOne();
+      int rowCount = countRows(gateway, query.formatted("name"));
+      expectFailure(
+          "clients4-5: to_regclass of a column misses the comment of a partition outside shard 0",
+          AssertionError.class,
+          () -> assertThat(rowCount).isOne());
+    }
+  }
+
+  @Test
   void advancesASequenceOnAllServersOrNoneInARoutine() throws Exception {
     for (PlainServer server : SERVERS) {
       server.executeAsAdmin(

@@ -233,6 +233,20 @@ class BackupTest {
     }
   }
 
+  /** Release 0.2.0 wrote this backup of a stored tax of 19, whose function by then returned 21. */
+  @Test
+  void restoresAStoredGeneratedValueOfFormatVersion3() throws Exception {
+    try (TestCluster target = TestCluster.startMinimal(1);
+        Connection restored = target.connectToGateway()) {
+      assertSuccess(target.runCli("restore", "src/test/resources/backup-with-generated-column"));
+      String tax = queryText(restored, "SELECT tax FROM invoices");
+      OpenBug.expectFailure(
+          "operator4-7: the restore of a backup of 0.2.0 computes generated columns again",
+          AssertionError.class,
+          () -> assertThat(tax).isEqualTo("19"));
+    }
+  }
+
   /** After remove-shards, 0.2.0 recorded a position before the removed shard's last id. */
   private static String copyBackupWithStalePosition(Path target) throws IOException {
     try (Stream<Path> files = Files.list(Path.of(VERSION_1_BACKUP))) {
