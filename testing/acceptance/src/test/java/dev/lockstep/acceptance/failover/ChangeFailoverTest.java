@@ -173,11 +173,16 @@ class ChangeFailoverTest extends LoadedClusterTestBase {
         // The standby makes no progress, so it delays the change only until the stall timeout.
         runCli("wait", changeId);
       } finally {
-        // Replay may cancel this statement as soon as it resumes.
+        // Replay may cancel this statement or terminate its session as soon as it resumes.
         await()
             .atMost(LoadedCluster.TIMEOUT)
             .ignoreExceptions()
-            .untilAsserted(() -> Jdbc.execute(lagging, "SELECT pg_wal_replay_resume()"));
+            .untilAsserted(
+                () -> {
+                  try (Connection admin = connectAsAdmin(cluster.getNode(standby).config())) {
+                    Jdbc.execute(admin, "SELECT pg_wal_replay_resume()");
+                  }
+                });
       }
     }
     loaded.assertNoViolations();
