@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.schema;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.ReplayableDdl;
 import dev.lockstep.gateway.session.Session;
@@ -12,6 +13,7 @@ import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
+import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.ShardSession;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ record EarlyTypeCommit(Session session) {
   private static final String SAVEPOINT = "lockstep_replayable_ddl";
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_DROP_ATTEMPT_COUNT = 3;
   private static final Set<String> TYPE_KINDS = Words.parseSet("type domain");
   private static final Set<String> REPLAYABLE_COMMANDS =
       Words.parseSet("alter comment create drop");
@@ -170,13 +173,22 @@ record EarlyTypeCommit(Session session) {
 
   private void dropTypes(List<String> names, SessionSettings settings) {
     String sql = "DROP TYPE IF EXISTS " + String.join(", ", names);
-    try {
-      awaitCleanup(names);
-      commitStatements(
-          List.of(
-              new QueuedStatement(new Statement.Utility(sql, TokenRange.tokenize(sql)), settings)));
-    } catch (RuntimeException failure) {
-      LOG.warn("a rollback could not drop the new types {}: {}", names, failure.toString());
+    QueuedStatement drop =
+        new QueuedStatement(new Statement.Utility(sql, TokenRange.tokenize(sql)), settings);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        awaitCleanup(names);
+        commitStatements(List.of(drop));
+        return;
+      } catch (RuntimeException failure) {
+        // A slow shard can commit the aborted change's Begin after awaitCleanup has queried it.
+        if (attempt == MAX_DROP_ATTEMPT_COUNT
+            || !(failure instanceof PostgresException error
+                && error.getSqlState().equals(SqlState.DEPENDENT_OBJECTS_STILL_EXIST))) {
+          LOG.warn("a rollback could not drop the new types {}: {}", names, failure.toString());
+          return;
+        }
+      }
     }
   }
 
