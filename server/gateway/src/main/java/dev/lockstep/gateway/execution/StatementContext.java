@@ -12,6 +12,7 @@ import dev.lockstep.gateway.session.DirectPartitions;
 import dev.lockstep.gateway.session.EvaluationQuery;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
+import dev.lockstep.sql.ObjectModification;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.PostgresException;
@@ -77,6 +78,16 @@ record StatementContext(Session session, Versions versions) implements QueryCont
     Transaction transaction = session.getTransaction();
     return transaction.getParticipants().isWriter(shardId)
         || !transaction.getIsolationLevel().startsWith("read ");
+  }
+
+  @Override
+  public boolean hasModifiedSharedObjects() {
+    return session.getTransaction().getModifications().stream()
+        .map(ObjectModification::kind)
+        .anyMatch(
+            kind ->
+                kind == ObjectModification.Kind.DEFINITION
+                    || kind == ObjectModification.Kind.ALTERATION);
   }
 
   @Override

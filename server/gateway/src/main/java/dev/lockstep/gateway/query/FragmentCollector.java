@@ -19,24 +19,30 @@ final class FragmentCollector {
 
   private final StatementBinder binder;
   private final int maxParameterCount;
+  private final boolean inlinesUserTypes;
   private final Supplier<MergeTables> tablesFactory;
   private final List<Parameter> parameters;
   private @Nullable MergeTables tables;
   private long inlineBytes;
 
   FragmentCollector(
-      StatementBinder binder, int maxParameterCount, Supplier<MergeTables> tablesFactory) {
+      StatementBinder binder,
+      int maxParameterCount,
+      boolean inlinesUserTypes,
+      Supplier<MergeTables> tablesFactory) {
     this.binder = binder;
     this.maxParameterCount = maxParameterCount;
+    this.inlinesUserTypes = inlinesUserTypes;
     this.tablesFactory = tablesFactory;
     this.parameters = new ArrayList<>(binder.parameters());
   }
 
   /** Reads all of {@code rows} and returns a table name or a subquery that yields them. */
   String collectFragment(Fragment fragment, Supplier<@Nullable Message> rows) {
-    boolean hasBuiltInTypes = fragment.typeOids().stream().allMatch(StatementBinder::isBuiltInType);
+    boolean canInline =
+        inlinesUserTypes || fragment.typeOids().stream().allMatch(StatementBinder::isBuiltInType);
     int columnCount = Math.max(1, fragment.typeOids().size());
-    int maxRowCount = hasBuiltInTypes ? (maxParameterCount - parameters.size()) / columnCount : 0;
+    int maxRowCount = canInline ? (maxParameterCount - parameters.size()) / columnCount : 0;
     List<Message> bufferedRows = new ArrayList<>();
     for (Message row = rows.get(); row != null; row = rows.get()) {
       bufferedRows.add(row);

@@ -59,11 +59,16 @@ final class MergeRead {
             .toList();
     volatility = read.queryVolatility();
     readsMergeShard = route.query().hasUnmanagedRelations() || volatility != Volatility.IMMUTABLE;
-    requiresClientSession = readsMergeShard && context.hasPrivateSnapshot(mergeShardId);
+    // A scratch transaction would call the committed definitions of the routines.
+    boolean mayCallModifiedRoutine =
+        read.prepared().routineCalls().mayCallUserRoutine() && context.hasModifiedSharedObjects();
+    requiresClientSession =
+        (readsMergeShard || mayCallModifiedRoutine) && context.hasPrivateSnapshot(mergeShardId);
     collector =
         new FragmentCollector(
             read.createBinder(),
             requiresClientSession ? ParameterMapper.MAX_PARAMETER_COUNT : MAX_INLINE_VALUE_COUNT,
+            /* inlinesUserTypes= */ requiresClientSession,
             this::openMergeTables);
   }
 
@@ -208,7 +213,12 @@ final class MergeRead {
   }
 
   private MergeTables openMergeTables() {
-    if (requiresClientSession) {
+    if (requiresClientSession && !readsMergeShard) {
+      throw SqlException.createUnsupported(
+          "too many rows of other shards for a query with a user-defined routine or cast, in a"
+              + " transaction that has modified a routine or type",
+          "Commit the DDL first, or add conditions to the query's WHERE clause.");
+    } else if (requiresClientSession) {
       throw SqlException.createUnsupported(
           "too many rows of other shards to combine with an unpartitioned table, or with a routine"
               + " that is not IMMUTABLE, in this transaction",

@@ -49,6 +49,9 @@ public interface QueryContext extends RoutingContext {
    */
   boolean hasPrivateSnapshot(int shardId);
 
+  /** Returns whether the client's transaction has defined a routine or altered a shared object. */
+  boolean hasModifiedSharedObjects();
+
   /** Returns whether the client's transaction is open on a shard. */
   boolean hasBegun(int shardId);
 

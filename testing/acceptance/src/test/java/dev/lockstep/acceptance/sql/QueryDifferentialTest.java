@@ -210,6 +210,64 @@ class QueryDifferentialTest {
   }
 
   @Test
+  void mergesWithTheRoutineThatItsTransactionHasReplaced() throws Exception {
+    String definition =
+        "CREATE OR REPLACE FUNCTION compute_fee(n bigint) RETURNS bigint IMMUTABLE RETURN n * ";
+    String median = "percentile_disc(0.5) WITHIN GROUP (ORDER BY id)";
+    String feeQuery = "SELECT compute_fee(" + median + ") FROM fees";
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      createTypedTable(session, "fees");
+      executeAll(
+          session,
+          "INSERT INTO fees (id) SELECT generate_series(3, 66000)",
+          definition + 1,
+          "BEGIN",
+          definition + 100,
+          "SELECT status, compute_fee(count(*)) FROM fees GROUP BY status",
+          feeQuery + " WHERE id < 6000",
+          "SELECT " + median + " FROM fees",
+          "ROLLBACK",
+          feeQuery);
+    }
+    try (Connection gateway = FIXTURE.getGateway().openConnection(Map.of())) {
+      gateway.setAutoCommit(false);
+      Jdbc.execute(gateway, definition + 100);
+      assertThatThrownBy(() -> Jdbc.execute(gateway, feeQuery))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000");
+      gateway.rollback();
+    }
+  }
+
+  @Test
+  void joinsUserDefinedTypesInTheTransactionOfTheClient() throws Exception {
+    String query =
+        "SELECT id, status, history, pair, weight FROM tasks JOIN kinds ON weight = id + 1 ORDER BY"
+            + " status, id, weight";
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      createTypedTable(session, "tasks");
+      executeAll(session, "BEGIN", "INSERT INTO kinds VALUES ('task', 2)", query, "ROLLBACK");
+      executeAll(session, "BEGIN ISOLATION LEVEL REPEATABLE READ", query, "ROLLBACK");
+    }
+  }
+
+  /** Creates {@code table} with an enum, an array and a composite, and a row on each shard. */
+  private static void createTypedTable(DifferentialSession session, String table) {
+    for (String sql :
+        List.of(
+            "CREATE TYPE %1$s_status AS ENUM ('open', 'closed')",
+            "CREATE TYPE %1$s_pair AS (status %1$s_status, n int)",
+            "CREATE TABLE %1$s (id int PRIMARY KEY, status %1$s_status, history %1$s_status[], pair"
+                + " %1$s_pair) PARTITION BY RANGE (id)",
+            "CREATE TABLE %1$s_0 PARTITION OF %1$s FOR VALUES FROM (0) TO (1)",
+            "CREATE TABLE %1$s_1 PARTITION OF %1$s FOR VALUES FROM (1) TO (2)",
+            "CREATE TABLE %1$s_2 PARTITION OF %1$s FOR VALUES FROM (2) TO (MAXVALUE)",
+            "INSERT INTO %1$s VALUES (0, 'closed', '{open}', '(open,1)'), (1, 'open',"
+                + " '{closed,NULL}', '(closed,)'), (2, 'closed', NULL, NULL)")) {
+      executeAll(session, sql.formatted(table));
+    }
+  }
+
+  @Test
   void resolvesARegclassParameterByTheSearchPath() throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       executeAll(session, "SET search_path = pg_catalog");
@@ -453,11 +511,7 @@ class QueryDifferentialTest {
           "BEGIN",
           "DROP TYPE phase",
           "CREATE TYPE phase AS ENUM ('z')");
-      // A refusal with 0A000 would also be correct.
-      expectFailure(
-          "clients3-2: a merge does not see a type that its transaction has created again (22P02)",
-          "22P02",
-          () -> session.assertSameResult("SELECT 'z'::phase, id FROM events ORDER BY 1, 2"));
+      session.assertSameResult("SELECT 'z'::phase, id FROM events ORDER BY 1, 2");
     }
   }
 
