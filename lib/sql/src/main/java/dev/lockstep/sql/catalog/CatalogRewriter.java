@@ -140,7 +140,9 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
                   parameters, TEXT_ARRAY_OID, ComputedNames.formatNameArray(catalog, shardId)));
     }
     String remoteRelations =
-        computesNames || scope.needsRemotePartitions(shardId)
+        computesNames
+                || scope.needsRemotePartitions(shardId)
+                || scope.resolvesStatisticsOids(shardId)
             ? addParameter(parameters, JSONB_OID, readRemoteRelations(shardId, scope, context))
             : null;
     boolean hasTextBounds = remoteRelations != null && !scope.containsIdentifier("relpartbound");
@@ -219,6 +221,7 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
     return RemoteCall.findExpressions(columns).isEmpty()
             && columns.isEmpty()
             && !scope.containsIdentifier("col_description")
+            && !scope.resolvesStatisticsOids(shardId)
             && !scope.needsRemoteIndexes(shardId, catalog, context)
         ? relations.readNamesAndBounds(shardId, scope, context)
         : relations.readDetails(shardId, scope, columns, context);

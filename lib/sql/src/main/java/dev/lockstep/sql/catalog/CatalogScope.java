@@ -87,6 +87,21 @@ record CatalogScope(
         && !streamExtendedTables().allMatch(this::isInLocalJoin);
   }
 
+  /** Returns whether a function or cast can receive a virtual OID of a statistics view. */
+  boolean resolvesStatisticsOids(int localShardId) {
+    return (containsIdentifier("relid") || containsIdentifier("indexrelid"))
+        && (containsIdentifier("regclass")
+            || query.tree().findNodes(NodeKind.CALL).stream()
+                .anyMatch(call -> FunctionAllowlist.isRewritten(call.getName())))
+        && query.relations().stream()
+            .filter(reference -> CatalogView.hasRelationOids(reference.name().name()))
+            .map(reference -> CatalogView.findTableNames(reference, parameters))
+            .anyMatch(
+                tableNames ->
+                    tableNames.isEmpty()
+                        || !tableNames.stream().allMatch(name -> isOnShard(name, localShardId)));
+  }
+
   private boolean isInLocalJoin(RelationReference reference) {
     int blockOffset = reference.block().tokens().getStartOffset();
     return new LocalJoin(

@@ -3,11 +3,13 @@ package dev.lockstep.sql.catalog;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.Words;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.RelationReference;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,21 @@ final class CatalogView {
         JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
         JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
       WHERE nspname ~ '^lockstep_t[0-9]+$' AND contype IN ('p', 'u', 'c', 'n') AND conname !~ '^lockstep_'
+        AND pg_catalog.pg_has_role(pg_catalog.to_regrole('operator'), 'USAGE')
+        AND NOT pg_catalog.pg_has_role(relowner, 'USAGE'))
+      """;
+
+  /** Like {@link #CONSTRAINT_COLUMNS}. Version 17 has changed the format of check_clause. */
+  private static final String CHECK_CONSTRAINTS =
+      """
+      (SELECT * FROM information_schema.check_constraints UNION ALL
+      SELECT DISTINCT pg_catalog.current_database(), 'public'::name, conname,
+        CASE WHEN pg_catalog.current_setting('server_version_num')::int4 < 170000
+          THEN pg_catalog.substr(pg_catalog.pg_get_constraintdef(k.oid), 7)
+          ELSE pg_catalog.pg_get_expr(conbin, conrelid) END
+      FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = conrelid
+        JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+      WHERE nspname ~ '^lockstep_t[0-9]+$' AND contype = 'c' AND coninhcount = 0 AND conname !~ '^lockstep_'
         AND pg_catalog.pg_has_role(pg_catalog.to_regrole('operator'), 'USAGE')
         AND NOT pg_catalog.pg_has_role(relowner, 'USAGE'))
       """;
@@ -105,7 +122,11 @@ final class CatalogView {
     } else if (view.name().matches("pg_(tables|indexes|stats)")) {
       return "tablename";
     }
-    return view.name().matches("pg_stat(io)?_(all|user)_(tables|indexes)") ? "relname" : null;
+    return hasRelationOids(view.name()) ? "relname" : null;
+  }
+
+  static boolean hasRelationOids(String viewName) {
+    return viewName.matches("pg_stat(io)?_(all|user)_(tables|indexes)");
   }
 
   /** Returns, as a JSON array, the rows for the partitions that are not on {@code localShardId}. */
@@ -125,25 +146,56 @@ final class CatalogView {
     namesByShardId.forEach(
         (shardId, names) ->
             queries.put(
-                shardId, renderJsonQuery(names, new SequenceOptions(shardId, sequences.stride()))));
+                shardId,
+                renderJsonQuery(
+                    names,
+                    hasRelationOids(relationName)
+                        ? renderVirtualOidRow(catalog, shardId)
+                        : renderRow(new SequenceOptions(shardId, sequences.stride())))));
     return "[" + String.join(",", context.queryShards(queries)) + "]";
+  }
+
+  /** Returns the row {@code v} of a statistics view with the OIDs of {@link RemoteRelations}. */
+  private String renderVirtualOidRow(Catalog catalog, int shardId) {
+    List<String> namesAndOids = new ArrayList<>();
+    for (Table table : catalog.tables()) {
+      for (Partition partition : table.getPartitionsOnShard(shardId)) {
+        namesAndOids.add(table.getNamespace() + "." + partition.name());
+        namesAndOids.add(Long.toString(RemoteRelations.getVirtualOid(partition)));
+      }
+    }
+    String indexOid =
+        relationName.endsWith("indexes")
+            ? ", 'indexrelid', virtual_oid - 1 + pg_catalog.array_position(%s, v.indexrelid)"
+                .formatted(RemoteRelations.renderMemberArray("v.relid"))
+            : "";
+    return """
+    (SELECT pg_catalog.jsonb_populate_record(v, pg_catalog.jsonb_build_object('relid', virtual_oid%s))
+     FROM CAST(pg_catalog.jsonb_object(%s::text[]) ->> (v.schemaname || '.' || v.relname) AS int8) AS virtual_oid)
+    """
+        .formatted(indexOid, Sql.quoteLiteral(Sql.formatArray(namesAndOids)));
+  }
+
+  private String renderRow(SequenceOptions shardSequences) {
+    return statistics == null
+        ? shardSequences.renderRow(relationName, "v")
+        : statistics.renderRow("v");
   }
 
   /** Returns a subquery with the local rows and those of the JSON array {@code remoteRows}. */
   String renderSource(String remoteRows) {
     if (statistics != null) {
-      return statistics.renderSource(renderJsonQuery(tableNames, sequences), remoteRows);
+      return statistics.renderSource(renderJsonQuery(tableNames, renderRow(sequences)), remoteRows);
     }
     return """
     (SELECT v.* FROM (%1$s) AS local (document),
        pg_catalog.json_populate_record(NULL::%2$s, document::json) AS v
      UNION ALL SELECT * FROM pg_catalog.json_populate_recordset(NULL::%2$s, %3$s))
     """
-        .formatted(renderJsonQuery(tableNames, sequences), viewName, remoteRows);
+        .formatted(renderJsonQuery(tableNames, renderRow(sequences)), viewName, remoteRows);
   }
 
-  private String renderJsonQuery(List<String> names, SequenceOptions shardSequences) {
-
+  private String renderJsonQuery(List<String> names, String row) {
     String nameList = names.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", "));
     return """
     SELECT document FROM (SELECT %s FROM %s AS v WHERE %s OFFSET 0) AS renamed (document)
@@ -155,11 +207,12 @@ final class CatalogView {
 pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(%s))::text,
   'owner":"lockstep_routine"', 'owner":"operator"')
 """
-                    .formatted(
-                        statistics == null
-                            ? shardSequences.renderRow(relationName, "v")
-                            : statistics.renderRow("v"))),
-            relationName.equals("constraint_column_usage") ? CONSTRAINT_COLUMNS : viewName,
+                    .formatted(row)),
+            switch (relationName) {
+              case "constraint_column_usage" -> CONSTRAINT_COLUMNS;
+              case "check_constraints" -> CHECK_CONSTRAINTS;
+              default -> viewName;
+            },
             renderVisibilityFilter()
                 + (names.isEmpty() ? "" : " AND " + tableColumn + " IN (" + nameList + ")"));
   }

@@ -54,7 +54,7 @@ final class ComputedNames {
       int end = tokens.skipGroup(isCall ? index + 1 : index);
       if (isCall && end > index + 3 && NAME_FUNCTION.matcher(tokens.get(index).value()).matches()) {
         names.add(tokens.getGroupContent(index + 1).splitAtCommas().getFirst());
-      } else if (tokens.get(index - 1).isSymbol("=") || Expressions.isCall(tokens, index - 2)) {
+      } else if (isComparedOperand(tokens, index) || Expressions.isCall(tokens, index - 2)) {
         int castEnd = CatalogFunctions.skipRegclassCast(tokens, end);
         if (castEnd > 0
             && (!tokens.get(castEnd).isSymbol("::") || tokens.get(castEnd + 1).isWord("oid"))) {
@@ -63,6 +63,13 @@ final class ComputedNames {
       }
     }
     return names.stream().filter(name -> isComputedText(name.stripParentheses())).toList();
+  }
+
+  /** Returns whether the token at {@code index} follows {@code =} or {@code = (SELECT}. */
+  private static boolean isComparedOperand(TokenRange tokens, int index) {
+    boolean startsSubquery =
+        tokens.get(index - 1).isWord("select") && tokens.get(index - 2).isSymbol("(");
+    return tokens.get(index - (startsSubquery ? 3 : 1)).isSymbol("=");
   }
 
   private static boolean isComputedText(TokenRange expression) {
@@ -98,13 +105,18 @@ final class ComputedNames {
     SqlEditor editor = new SqlEditor(tokens);
     // Equal calls must remain equal for GROUP BY and DISTINCT, so they share a parameter.
     Map<String, String> arraysByPrefix = new HashMap<>();
-    for (RelationLookups.Lookup lookup : RelationLookups.findLookups(tokens)) {
-      if (lookup.acceptsVirtualOid() || !lookup.dependsOnRows()) {
-        continue;
-      }
+    List<RelationLookups.Lookup> lookups =
+        RelationLookups.findLookups(tokens).stream()
+            .filter(lookup -> !lookup.acceptsVirtualOid() && lookup.dependsOnRows())
+            .toList();
+    boolean mayGroupByCall =
+        tokens.containsIndex(index -> tokens.matchesWords(index, "group", "by"))
+            && !lookups.stream().allMatch(RelationLookups.Lookup::readsComment);
+    for (RelationLookups.Lookup lookup : lookups) {
       // A gateway refuses COMMENT on a partition, so a name that the shard lacks gives the right
       // NULL.
-      String prefix = lookup.readsComment() ? "pg_catalog." : REFUSED_NAME_PREFIX;
+      String prefix =
+          lookup.readsComment() && !mayGroupByCall ? "pg_catalog." : REFUSED_NAME_PREFIX;
       String nameArray =
           arraysByPrefix.computeIfAbsent(
               prefix,

@@ -32,15 +32,18 @@ final class FunctionAllowlist {
 
   private FunctionAllowlist() {}
 
+  static boolean isRewritten(String name) {
+    return REWRITTEN_NAMES.contains(name) || RemoteCall.isRemoteFunction(name);
+  }
+
   /** Throws 0A000 if {@code query} passes a column to a function that is not allowed. */
   static void checkCalls(Node query) {
     for (Node call : query.findNodes(NodeKind.CALL)) {
       String name = call.getName();
       if (call.containsKind(NodeKind.COLUMN)
           && !BuiltInFunctions.dependsOnlyOnArguments(name)
-          && !REWRITTEN_NAMES.contains(name)
-          && !INDEPENDENT_NAMES.contains(name)
-          && !RemoteCall.isRemoteFunction(name)) {
+          && !isRewritten(name)
+          && !INDEPENDENT_NAMES.contains(name)) {
         throw SqlException.createUnsupported(
             "function " + name + " cannot be evaluated for the partitions of other shards",
             "Select one relation by relname or by a regclass constant.");

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 record RemoteCall(String oid, String expression, String resultType) {
   static final Set<String> OID_COLUMNS =
-      Words.parseSet("oid inhrelid attrelid indexrelid indrelid conrelid adrelid reltoastrelid");
+      Words.parseSet(
+          "oid relid inhrelid attrelid indexrelid indrelid conrelid adrelid reltoastrelid");
 
   private static final Set<String> AGE_FUNCTIONS = Words.parseSet("age mxid_age");
   private static final Set<String> AGE_COLUMNS = Words.parseSet("relfrozenxid relminmxid");

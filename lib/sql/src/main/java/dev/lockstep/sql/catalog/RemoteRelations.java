@@ -82,7 +82,7 @@ record RemoteRelations(Catalog catalog) {
         .formatted(partitionOid);
   }
 
-  private static String renderMemberArray(String partitionOid) {
+  static String renderMemberArray(String partitionOid) {
     return """
     %1$s || ARRAY(SELECT indexrelid FROM pg_catalog.pg_index
       JOIN pg_catalog.pg_class x ON x.oid = indexrelid

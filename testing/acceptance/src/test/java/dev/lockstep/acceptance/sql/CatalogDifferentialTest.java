@@ -1,6 +1,7 @@
 package dev.lockstep.acceptance.sql;
 
 import static dev.lockstep.acceptance.sql.DifferentialSession.formatRows;
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -132,6 +133,99 @@ class CatalogDifferentialTest {
       session.assertSameResult(
           "SELECT id, pg_total_relation_size(to_regclass('public.tickets_' || id)) > 0 FROM"
               + " generate_series(0, 3) id");
+    }
+  }
+
+  @Test
+  void groupsByARelationWhoseCommentItReads() throws Exception {
+    assertSameResult(
+        "SELECT to_regclass(tablename), obj_description(to_regclass(tablename)) FROM pg_tables"
+            + " WHERE tablename = 'events' GROUP BY to_regclass(tablename)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT relname, relid::regclass::text, pg_relation_size(relid),"
+            + " pg_total_relation_size(relid) FROM pg_stat_user_tables WHERE relname ~"
+            + " '^tickets_[0-9]'",
+        "SELECT s.relname, c.relname FROM pg_statio_user_tables s JOIN pg_class c ON c.oid = relid"
+            + " WHERE s.relname ~ '^events_'",
+        "SELECT indexrelname, indexrelid::regclass::text FROM pg_stat_user_indexes WHERE relname ~"
+            + " '^events_'",
+        "SELECT pg_get_indexdef(indexrelid), pg_relation_size(indexrelid) FROM pg_stat_all_indexes"
+            + " WHERE relname ~ '^events_'",
+        "SELECT indexrelname, indisunique FROM pg_stat_user_indexes JOIN pg_index USING"
+            + " (indexrelid) WHERE relname = 'events_2'",
+        "SELECT indexrelname FROM pg_stat_user_indexes WHERE relname ~ '^events_' AND NOT EXISTS"
+            + " (SELECT FROM pg_constraint WHERE conindid = indexrelid)",
+        "SELECT t.relname, indexrelname FROM pg_stat_user_tables t JOIN pg_statio_user_indexes"
+            + " USING (relid) WHERE t.relname ~ '^events_'"
+      })
+  void resolvesTheOidsOfStatisticsViews(String query) throws Exception {
+    assertSameResult(query);
+  }
+
+  @Test
+  void resolvesAComputedNameInAComparedSubquery() throws Exception {
+    // MikroORM reads comments in this form.
+    assertSameResult(
+        """
+        SELECT table_name, column_name, (SELECT ARRAY[c.relname::text, obj_description(c.oid),
+            col_description(c.oid, ordinal_position::int)] FROM pg_class c
+          WHERE c.oid = (SELECT ('"' || table_schema || '"."' || table_name || '"')::regclass::oid)
+            AND c.relname = table_name)
+        FROM information_schema.columns WHERE table_schema = 'public'
+        """);
+  }
+
+  @Test
+  void listsTheCheckConstraintsOfAShardedTable() throws Exception {
+    assertSameResult(
+        "SELECT table_name, constraint_name, check_clause FROM information_schema.table_constraints"
+            + " JOIN information_schema.check_constraints USING (constraint_schema,"
+            + " constraint_name) WHERE constraint_name = 'events_n_check'");
+  }
+
+  @Test
+  void listsTheNotNullConstraintsOfAShardedTable() {
+    expectFailure(
+        "clients7-4: check_constraints omits the NOT NULL constraints of a sharded table",
+        AssertionError.class,
+        () ->
+            assertSameResult(
+                "SELECT DISTINCT check_clause FROM information_schema.check_constraints WHERE"
+                    + " check_clause = 'day IS NOT NULL'"));
+  }
+
+  @Test
+  void givesEachConstraintItsOwnOid() {
+    expectFailure(
+        "clients7-5: an inherited constraint of another shard has the OID of its parent",
+        AssertionError.class,
+        () ->
+            assertSameResult(
+                "SELECT conname FROM pg_constraint WHERE oid = (SELECT oid FROM pg_constraint WHERE"
+                    + " conname = 'events_pkey')"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"has_table_privilege(%s, 'select')", "pg_get_serial_sequence(%s, 'id') IS NULL"})
+  void resolvesAComputedNameInAFunctionArgument(String call) {
+    expectFailure(
+        "clients7-6: the function does not find a sharded table by a computed name with its schema",
+        "42P01",
+        () ->
+            assertSameResult(
+                "SELECT "
+                    + call.formatted("schemaname || '.' || tablename")
+                    + " FROM pg_tables WHERE tablename = 'counters'"));
+  }
+
+  private static void assertSameResult(String query) throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      session.assertSameResult(query);
     }
   }
 
