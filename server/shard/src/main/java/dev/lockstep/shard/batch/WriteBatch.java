@@ -147,12 +147,16 @@ final class WriteBatch {
     return rowLockTimedOut;
   }
 
-  /** A write must find the rows of a transaction that its client has seen on another shard. */
+  /**
+   * A write must find the rows of a transaction that its client has seen on another shard. Only a
+   * session asks other shards about one with a catalog request, which would delay the whole batch.
+   */
   private void awaitPrecedingCommits(Set<Long> tableIds) throws InterruptedException {
     CrossShardCommits commits = resources.getCommits();
     if (commits.isIdle()
         || unanswered.stream().noneMatch(this::readsRows)
-        || commits.awaitCommits(commits.findPrecedingIds(tableIds), PREPARED_COMMIT_TIMEOUT)) {
+        || (commits.findMultiShardRequests(tableIds).isEmpty()
+            && commits.awaitCommits(commits.findPrecedingIds(tableIds), PREPARED_COMMIT_TIMEOUT))) {
       return;
     }
     for (int index = unanswered.size() - 1; index >= 0; index--) {

@@ -14,6 +14,7 @@ import dev.lockstep.shard.resources.RequestMemory;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.shard.session.GatedSession;
 import dev.lockstep.shard.transaction.DecisionCollector;
+import dev.lockstep.shard.transaction.PartialCommits;
 import dev.lockstep.shard.transaction.PreparedTransactionResolver;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
@@ -62,6 +63,7 @@ public final class DataServer implements AutoCloseable {
 
   private void registerMethods(RpcServer server) {
     server.register(PreparedTransactionResolver.RESOLVE_TRANSACTION, this::resolveTransaction);
+    server.register(PartialCommits.IS_PENDING, this::isTransactionPending);
     server.register(
         SequenceMethods.FIND_SEQUENCE,
         name -> getService(name.shardId()).getSequences().hasSequence(name));
@@ -153,6 +155,12 @@ public final class DataServer implements AutoCloseable {
       resources.getCommits().recordLateDecision();
     }
     return new PreparedTransactionResolver.Resolution(committed);
+  }
+
+  private boolean isTransactionPending(PartialCommits.PendingRequest request) {
+    ShardResources resources = getService(request.shardId()).getResources();
+    resources.getAdmission().checkServing();
+    return resources.getCommits().isPending(request.globalId());
   }
 
   private DataService getService(int shardId) {

@@ -93,6 +93,10 @@ final class PrecedingCommits {
     globalIds.stream()
         .filter(globalId -> DdlTransactionId.parse(globalId).isPresent())
         .forEach(resources.getResolver()::expireTransaction);
+    globalIds.addAll(
+        resources
+            .getResolver()
+            .expirePartialCommits(resources.getCommits().findMultiShardRequests(tableIds)));
     if (!resources.getCommits().awaitCommits(globalIds, TIMEOUT)) {
       throw new LinkException(
           LinkException.Kind.SNAPSHOT_LOST,

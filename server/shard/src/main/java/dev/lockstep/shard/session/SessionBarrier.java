@@ -1,6 +1,7 @@
 package dev.lockstep.shard.session;
 
 import dev.lockstep.shard.transaction.CrossShardCommits;
+import dev.lockstep.shard.transaction.PreparedTransactionResolver;
 import dev.lockstep.wire.link.BarrierReply;
 import dev.lockstep.wire.link.BarrierRequest;
 import dev.lockstep.wire.link.StatementTemplate;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The snapshot barrier and the reserved connection of one session link. Not thread-safe. */
 final class SessionBarrier implements AutoCloseable {
   private final CrossShardCommits commits;
+  private final PreparedTransactionResolver resolver;
   private final GatedSession session;
   private CrossShardCommits.@Nullable Barrier barrier;
   private boolean connectionReserved;
@@ -18,7 +20,9 @@ final class SessionBarrier implements AutoCloseable {
   private int remainingStatementCount;
   private boolean releasesAtBind;
 
-  SessionBarrier(CrossShardCommits commits, GatedSession session) {
+  SessionBarrier(
+      CrossShardCommits commits, PreparedTransactionResolver resolver, GatedSession session) {
+    this.resolver = resolver;
     this.commits = commits;
     this.session = session;
   }
@@ -46,7 +50,10 @@ final class SessionBarrier implements AutoCloseable {
       return new BarrierReply(BarrierReply.State.NO_CONNECTION, List.of());
     }
     if (barrier == null) {
+      List<String> globalIds =
+          resolver.expirePartialCommits(commits.findMultiShardRequests(request));
       barrier = commits.addBarrier(request);
+      commits.addPrecedingIds(barrier, globalIds);
     }
     return commits.pollBarrier(barrier, request, snapshotEndCount);
   }

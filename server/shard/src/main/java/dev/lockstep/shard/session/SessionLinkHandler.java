@@ -59,7 +59,7 @@ public final class SessionLinkHandler {
     this.resources = resources;
     this.session = session;
     this.finisher = new TransactionFinisher(resources, session);
-    this.barrier = new SessionBarrier(resources.getCommits(), session);
+    this.barrier = new SessionBarrier(resources.getCommits(), resources.getResolver(), session);
     this.precedingCommits = new PrecedingCommits(resources, session, barrier);
     this.asynchronousRoutine = new AsynchronousRoutine(resources.getAdmission());
     this.relay = new ResponseRelay(resources, session, reader, writer);

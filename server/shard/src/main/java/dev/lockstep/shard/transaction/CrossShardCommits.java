@@ -62,6 +62,9 @@ public final class CrossShardCommits {
     final long startNanos = System.nanoTime();
     boolean prepared;
 
+    /** Whether COMMIT PREPARED may have started. */
+    boolean finishing;
+
     /** The written tables; empty if they are unknown, which includes every table. */
     Set<Long> tableIds = Set.of();
 
@@ -84,10 +87,13 @@ public final class CrossShardCommits {
         // The other writes of a change's transaction concern no sharded table.
         return prepared && ddlId.isChange() && readTableIds.isEmpty() && !isWaitingForChange();
       }
-      return prepared
-          && (tableIds.isEmpty()
-              || readTableIds.isEmpty()
-              || !Collections.disjoint(tableIds, readTableIds));
+      return prepared && mayHaveWritten(readTableIds);
+    }
+
+    boolean mayHaveWritten(Collection<Long> readTableIds) {
+      return tableIds.isEmpty()
+          || readTableIds.isEmpty()
+          || !Collections.disjoint(tableIds, readTableIds);
     }
 
     boolean conflictsWith(Barrier barrier) {
@@ -142,6 +148,10 @@ public final class CrossShardCommits {
 
   /** Must precede COMMIT PREPARED. Revokes the barriers that exceed the maximum delay. */
   public synchronized void awaitBarriers(String globalId) throws InterruptedException {
+    Commit commit = commits.get(globalId);
+    if (commit != null) {
+      commit.finishing = commit.prepared;
+    }
     if (!waitUntil(
         () -> barriers.stream().noneMatch(barrier -> barrier.deferredIds.contains(globalId)),
         MAX_COMMIT_DELAY)) {
@@ -171,6 +181,43 @@ public final class CrossShardCommits {
         .filter(entry -> entry.getValue().precedesRead(tableIds))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /**
+   * Returns the prepared transactions with a catalog request that may have written one of {@code
+   * tableIds} and another shard, each with its shards. {@link #findPrecedingIds} omits them.
+   */
+  public Map<DdlTransactionId, BitSet> findMultiShardRequests(Collection<Long> tableIds) {
+    return collectMultiShardRequests(commit -> commit.mayHaveWritten(tableIds));
+  }
+
+  /** Returns those of all tables for which the barrier of {@code request} would not wait. */
+  public Map<DdlTransactionId, BitSet> findMultiShardRequests(BarrierRequest request) {
+    return collectMultiShardRequests(commit -> !commit.conflictsWith(new Barrier(request)));
+  }
+
+  private synchronized Map<DdlTransactionId, BitSet> collectMultiShardRequests(
+      Predicate<Commit> filter) {
+    Map<DdlTransactionId, BitSet> requests = new HashMap<>();
+    for (Commit commit : commits.values()) {
+      if (commit.ddlId != null
+          && !commit.ddlId.isChange()
+          && commit.prepared
+          && commit.shardIds.cardinality() != 1
+          && filter.test(commit)) {
+        requests.put(commit.ddlId, commit.shardIds);
+      }
+    }
+    return requests;
+  }
+
+  /**
+   * Returns whether the transaction is certain to be uncommitted here. An earlier agent may have
+   * started the commit of one whose shards are unknown.
+   */
+  public synchronized boolean isPending(String globalId) {
+    Commit commit = commits.get(globalId);
+    return commit != null && !commit.finishing && !commit.shardIds.isEmpty();
   }
 
   /**
@@ -253,6 +300,11 @@ public final class CrossShardCommits {
         });
     barriers.add(barrier);
     return barrier;
+  }
+
+  /** Makes {@code barrier} also wait for {@code globalIds} before it is drained. */
+  public synchronized void addPrecedingIds(Barrier barrier, List<String> globalIds) {
+    barrier.precedingIds.addAll(globalIds);
   }
 
   /** Answers {@code request}; {@code snapshotEndCount} precedes the session's snapshot, if any. */

@@ -93,12 +93,16 @@ final class DdlOutcomes {
   boolean isRequestAccepted(DdlTransactionId transactionId, long catalogVersion) {
     if (catalogVersion <= precedingVersions.getOrDefault(transactionId.toString(), -1L)) {
       return false;
-    } else if (metadata.query(
-        new Query.IsRequestAccepted(transactionId.decisionId()), QUERY_TIMEOUT)) {
+    } else if (isRequestAccepted(transactionId)) {
       return true;
     }
     precedingVersions.merge(transactionId.toString(), catalogVersion, Math::max);
     return false;
+  }
+
+  /** Always queries the metadata: an accepted request need not create a catalog version. */
+  boolean isRequestAccepted(DdlTransactionId transactionId) {
+    return metadata.query(new Query.IsRequestAccepted(transactionId.decisionId()), QUERY_TIMEOUT);
   }
 
   void retainLookups(Set<String> globalIds) {

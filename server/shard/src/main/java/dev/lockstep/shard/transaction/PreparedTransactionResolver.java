@@ -13,6 +13,7 @@ import dev.lockstep.wire.link.GlobalTransactionId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,7 @@ public final class PreparedTransactionResolver implements AutoCloseable {
   private final Set<String> expiredIds = ConcurrentHashMap.newKeySet();
   private final Map<String, BooleanSupplier> gatewayChecks = new ConcurrentHashMap<>();
   private final DdlOutcomes ddlOutcomes;
+  private final PartialCommits partialCommits;
   private final PeriodicTask task;
 
   /** When a scan first saw each prepared transaction. Used only by the scanning thread. */
@@ -72,6 +74,7 @@ public final class PreparedTransactionResolver implements AutoCloseable {
             SCAN_INTERVAL,
             this::resolveExpiredTransactions);
     ddlOutcomes = new DdlOutcomes(peers.node(), isChangeCommitted, task::trigger);
+    partialCommits = new PartialCommits(primary.shardId(), peers, ddlOutcomes);
   }
 
   public void start() {
@@ -101,6 +104,21 @@ public final class PreparedTransactionResolver implements AutoCloseable {
             id -> !hasGateway(id.toString()) || ddlOutcomes.isRequestAccepted(id, catalogVersion))
         .map(DdlTransactionId::toString)
         .toList();
+  }
+
+  /**
+   * Expires the transactions that another shard may have committed, and returns their global ids.
+   *
+   * @param candidates a result of {@link CrossShardCommits#findMultiShardRequests}
+   */
+  public List<String> expirePartialCommits(Map<DdlTransactionId, BitSet> candidates) {
+    List<String> globalIds =
+        candidates.entrySet().stream()
+            .filter(entry -> partialCommits.mayBeVisible(entry.getKey(), entry.getValue()))
+            .map(entry -> entry.getKey().toString())
+            .toList();
+    globalIds.forEach(this::expireTransaction);
+    return globalIds;
   }
 
   private boolean hasGateway(String globalId) {

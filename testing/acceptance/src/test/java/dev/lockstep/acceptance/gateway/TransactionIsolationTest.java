@@ -458,6 +458,48 @@ class TransactionIsolationTest {
     }
   }
 
+  /** The statement on the unpartitioned table commits the job on shard 0 before its drop ends. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          locked_read  | SELECT sum(amount) FROM %2$s
+          locked_write | UPDATE %2$s SET amount = amount WHERE id = %3$d RETURNING amount
+          locked_scan  | SELECT sum(amount) FROM %1$s WHERE id IN (%3$d, %4$d)
+          """)
+  void showsTheWritesOfADelayedDropToTheNextLockHolder(String table, String sql) throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable(table + "_log");
+        Connection client = GATEWAY.createTable(table);
+        Connection holder = GATEWAY.openConnection(0)) {
+      String dropped = findPartition(job, table + "_log", 1);
+      String counter = findPartition(job, table, 2);
+      int counterId = getFirstId(counter);
+      String query =
+          sql.formatted(table, counter, counterId, getFirstId(findPartition(job, table, 1)));
+      String lock = "UPDATE " + table + "_run SET run_count = run_count + 1 RETURNING run_count";
+      Jdbc.execute(job, "CREATE TABLE " + table + "_run AS SELECT 0 AS run_count");
+      Jdbc.execute(job, "INSERT INTO %s (id, amount) VALUES (%d, 0)".formatted(table, counterId));
+      assertThat(queryText(client, query)).isEqualTo("0");
+      Jdbc.execute(holder, "BEGIN; SELECT * FROM " + dropped);
+      Jdbc.execute(job, "BEGIN; " + lock + "; UPDATE " + counter + " SET amount = 1");
+      Future<Long> commit =
+          executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
+      try {
+        awaitDropRecord(client, dropped);
+        refreshCatalog(client);
+
+        assertThat(queryText(client, lock)).isEqualTo("2");
+        assertThat(queryText(client, query)).isEqualTo("1");
+      } finally {
+        Jdbc.execute(holder, "COMMIT");
+        commit.get();
+        awaitConfirmedDrops();
+      }
+    }
+  }
+
   @Test
   void readsTheWritesOfADropThatWaitsForAnotherPartition() throws Exception {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
