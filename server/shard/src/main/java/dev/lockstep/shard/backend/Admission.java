@@ -70,6 +70,13 @@ public final class Admission {
         : ServingAuthority.Verdict.CURRENT;
   }
 
+  /**
+   * Returns whether {@code versions} has a table with the schema that {@code changeId} has created.
+   */
+  public boolean usesChangedTable(Versions versions, String changeId) {
+    return versions.tables().stream().anyMatch(table -> authority.includesChange(table, changeId));
+  }
+
   /** Waits while the shard is behind {@code versions}; throws STALE, or ABORTED on a timeout. */
   public void awaitVersions(Versions versions) throws InterruptedException {
     ServingAuthority.Verdict verdict = checkVersions(versions);

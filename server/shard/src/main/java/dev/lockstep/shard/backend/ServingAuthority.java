@@ -70,6 +70,11 @@ public interface ServingAuthority {
     return false;
   }
 
+  /** Returns whether the change is known to have created that schema version or an earlier one. */
+  default boolean includesChange(Versions.TableVersion table, String changeId) {
+    return false;
+  }
+
   /** Returns the live namespaces of all tables. Called for every statement. */
   List<String> getLiveNamespaces();
 

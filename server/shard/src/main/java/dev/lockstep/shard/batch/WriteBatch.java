@@ -1,5 +1,6 @@
 package dev.lockstep.shard.batch;
 
+import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.shard.backend.BackendConnection;
@@ -116,6 +117,7 @@ final class WriteBatch {
         // The client of a closed link has got 40003, and may have written the row again since.
         unanswered.removeIf(request -> request.replyWriter().isClosed());
         unanswered.removeIf(this::deferUnlessCurrent);
+        returnWritesOfMigratedTables();
         for (int writeCount = unanswered.size(); writeCount > 0; ) {
           writeCount = runTransaction(lease, writeCount);
         }
@@ -162,6 +164,22 @@ final class WriteBatch {
     for (int index = unanswered.size() - 1; index >= 0; index--) {
       if (readsRows(unanswered.get(index))) {
         returnToGateway(index);
+      }
+    }
+  }
+
+  /**
+   * A session waits until the transaction of a table's change has committed its routines and rows.
+   * Must follow the version check, by which the shard knows that change.
+   */
+  private void returnWritesOfMigratedTables() {
+    for (DdlTransactionId migration : resources.getCommits().listMigrations()) {
+      for (int index = unanswered.size() - 1; index >= 0; index--) {
+        if (resources
+            .getAdmission()
+            .usesChangedTable(unanswered.get(index).getVersions(), migration.decisionId())) {
+          returnToGateway(index);
+        }
       }
     }
   }

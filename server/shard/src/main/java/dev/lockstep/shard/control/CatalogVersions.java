@@ -12,6 +12,8 @@ import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.wire.link.Versions;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,14 +39,14 @@ final class CatalogVersions {
   private final Map<Long, Long> minimumVersions = new ConcurrentHashMap<>();
   private final Map<Long, Creation> creations = new ConcurrentHashMap<>();
   private final Map<Long, List<Partition>> overlappedPartitions = new ConcurrentHashMap<>();
-  private volatile Set<String> committedChangeIds;
+  private volatile Map<String, List<Versions.TableVersion>> revisionsByChangeId;
 
   /**
    * The stored minimum version is that of all tables; {@code catalog} may be only partly applied.
    */
   CatalogVersions(int shardId, StoredState stored, Catalog catalog) {
     initialMinimumVersion = stored.minimumCatalogVersion();
-    committedChangeIds = collectChangeIds(catalog);
+    revisionsByChangeId = collectRevisions(catalog);
     catalogProgress = new CatalogProgress(shardId, stored.catalogVersion(), catalog);
     catalog.tables().forEach(table -> observeOverlaps(table, catalog.version()));
   }
@@ -59,21 +61,35 @@ final class CatalogVersions {
       tableIds.add(table.tableId());
       observeOverlaps(table, catalog.version());
     }
-    committedChangeIds = collectChangeIds(catalog);
+    revisionsByChangeId = collectRevisions(catalog);
     catalogProgress.observeCatalog(catalog);
     List.of(minimumVersions, creations, overlappedPartitions)
         .forEach(map -> map.keySet().retainAll(tableIds));
   }
 
-  private static Set<String> collectChangeIds(Catalog catalog) {
-    return catalog.tables().stream()
-        .flatMap(table -> table.history().stream())
-        .map(SchemaRevision::changeId)
-        .collect(Collectors.toSet());
+  private static Map<String, List<Versions.TableVersion>> collectRevisions(Catalog catalog) {
+    Map<String, List<Versions.TableVersion>> revisions = new HashMap<>();
+    for (Table table : catalog.tables()) {
+      for (SchemaRevision revision : table.history()) {
+        revisions
+            .computeIfAbsent(revision.changeId(), _ -> new ArrayList<>())
+            .add(new Versions.TableVersion(table.tableId(), revision.schemaVersion()));
+      }
+    }
+    return revisions;
   }
 
   boolean isChangeCommitted(String changeId) {
-    return committedChangeIds.contains(changeId);
+    return revisionsByChangeId.containsKey(changeId);
+  }
+
+  /** See {@link ServingAuthority#includesChange}. */
+  boolean includesChange(Versions.TableVersion table, String changeId) {
+    return revisionsByChangeId.getOrDefault(changeId, List.of()).stream()
+        .anyMatch(
+            revision ->
+                revision.tableId() == table.tableId()
+                    && revision.schemaVersion() <= table.schemaVersion());
   }
 
   /** A gateway must learn that a partition of another server now overlaps a local one. */

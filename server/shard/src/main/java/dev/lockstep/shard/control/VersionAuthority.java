@@ -145,6 +145,11 @@ record VersionAuthority(
   }
 
   @Override
+  public boolean includesChange(Versions.TableVersion table, String changeId) {
+    return state.getCatalogVersions().includesChange(table, changeId);
+  }
+
+  @Override
   public boolean confirmPrimary() {
     return views.holdsServingLease() || replication.confirmReplication(REPLICATION_TIMEOUT);
   }

@@ -2,6 +2,7 @@ package dev.lockstep.shard.session;
 
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.shard.backend.Admission;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
@@ -58,6 +59,9 @@ final class PrecedingCommits {
       startsTransactionSnapshot |= SNAPSHOT_ISOLATION.matcher(template.sql()).find();
       return;
     }
+    if (!resources.getCommits().isIdle() && !versions.tables().isEmpty()) {
+      awaitMigrations(versions);
+    }
     // A barrier has waited for the earlier commits, and the later ones may be waiting for it.
     if (!barrier.hasBarrier()
         && !resources.getCommits().isIdle()
@@ -71,6 +75,29 @@ final class PrecedingCommits {
           versions.catalogVersion());
     }
     startsTransactionSnapshot = false;
+  }
+
+  /**
+   * The new schema of a table needs the routines and rows that the transaction of its change has
+   * written. That commits at the latest once the serving leases of the old schema have expired.
+   */
+  private void awaitMigrations(Versions versions) throws InterruptedException {
+    List<DdlTransactionId> migrations = resources.getCommits().listMigrations();
+    if (migrations.isEmpty()) {
+      return;
+    }
+    Admission admission = resources.getAdmission();
+    Versions catalogVersion = new Versions(versions.catalogVersion(), List.of());
+    admission.checkNotLagging(catalogVersion);
+    admission.awaitVersions(catalogVersion);
+    List<String> globalIds =
+        migrations.stream()
+            .filter(migration -> admission.usesChangedTable(versions, migration.decisionId()))
+            .map(DdlTransactionId::toString)
+            .toList();
+    globalIds.forEach(resources.getResolver()::expireTransaction);
+    // A barrier defers other commits, so its statement is repeated instead.
+    awaitEnd(globalIds, barrier.hasBarrier() ? Duration.ZERO : TIMEOUT);
   }
 
   /** On an adopted server, triggers and foreign keys read rows for any INSERT. */
@@ -97,7 +124,11 @@ final class PrecedingCommits {
         resources
             .getResolver()
             .expirePartialCommits(resources.getCommits().findMultiShardRequests(tableIds)));
-    if (!resources.getCommits().awaitCommits(globalIds, TIMEOUT)) {
+    awaitEnd(globalIds, TIMEOUT);
+  }
+
+  private void awaitEnd(List<String> globalIds, Duration timeout) throws InterruptedException {
+    if (!resources.getCommits().awaitCommits(globalIds, timeout)) {
       throw new LinkException(
           LinkException.Kind.SNAPSHOT_LOST,
           "a cross-shard transaction has not finished its commit on shard "

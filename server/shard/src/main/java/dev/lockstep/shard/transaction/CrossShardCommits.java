@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,6 +181,14 @@ public final class CrossShardCommits {
     return commits.entrySet().stream()
         .filter(entry -> entry.getValue().precedesRead(tableIds))
         .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the transactions that have the outcome of a change. Does not block. */
+  public List<DdlTransactionId> listMigrations() {
+    return commits.values().stream()
+        .flatMap(commit -> Stream.ofNullable(commit.ddlId))
+        .filter(DdlTransactionId::isChange)
         .toList();
   }
 

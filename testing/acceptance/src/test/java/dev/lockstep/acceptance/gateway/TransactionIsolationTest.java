@@ -594,6 +594,53 @@ class TransactionIsolationTest {
   }
 
   @Test
+  void runsTheRoutinesThatAMigrationReplacesOnItsNewSchema() throws Exception {
+    String routines =
+        """
+        CREATE OR REPLACE FUNCTION set_unit() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN NEW.amount := %1$d; RETURN NEW; END';
+        CREATE OR REPLACE FUNCTION subtract_unit(amount bigint) RETURNS bigint STABLE LANGUAGE sql
+          RETURN amount - %1$d;
+        """;
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable("scaled")) {
+      Jdbc.execute(job, routines.formatted(0));
+      Jdbc.execute(
+          job,
+          "CREATE TRIGGER set_unit BEFORE INSERT ON scaled FOR EACH ROW EXECUTE FUNCTION"
+              + " set_unit()");
+      Jdbc.execute(job, "INSERT INTO scaled (id) VALUES (0), (1000), (2000)");
+      int firstId = getFirstId(findPartition(job, "scaled", 2));
+      String check = "SELECT count(*) FROM scaled WHERE subtract_unit(amount) <> 0";
+      AtomicInteger insertCount = new AtomicInteger();
+      for (int unit = 1; unit <= 3; unit++) {
+        String migration =
+            "BEGIN; %s ALTER TABLE scaled ALTER amount TYPE int USING amount + 1; COMMIT"
+                .formatted(routines.formatted(unit));
+        Future<Long> commit = executor.submit(() -> Jdbc.update(job, migration));
+        Parallel.forEach(
+            List.of("", check, check + " AND id = " + firstId),
+            query -> {
+              try (Connection client = GATEWAY.openConnection(0)) {
+                while (!commit.isDone()) {
+                  if (query.isEmpty()) {
+                    int id = firstId + insertCount.incrementAndGet() % 1000;
+                    Jdbc.execute(
+                        client,
+                        "INSERT INTO scaled (id) VALUES (%d) ON CONFLICT DO NOTHING".formatted(id));
+                  } else {
+                    assertThat(queryText(client, query)).isEqualTo("0");
+                  }
+                }
+              }
+            });
+        commit.get();
+        assertThat(queryText(job, check)).isEqualTo("0");
+      }
+    }
+  }
+
+  @Test
   void readsAllPartitionsOfADropOrNone() throws Exception {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection job = GATEWAY.createTable("expired");
