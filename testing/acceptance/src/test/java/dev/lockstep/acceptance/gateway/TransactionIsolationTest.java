@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -488,14 +489,12 @@ class TransactionIsolationTest {
           executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
       try {
         awaitDropRecord(client, dropped);
-        refreshCatalog(client);
 
         assertThat(queryText(client, lock)).isEqualTo("2");
         assertThat(queryText(client, query)).isEqualTo("1");
       } finally {
         Jdbc.execute(holder, "COMMIT");
         commit.get();
-        awaitConfirmedDrops();
       }
     }
   }
@@ -516,7 +515,6 @@ class TransactionIsolationTest {
           executor.submit(
               () -> Jdbc.update(job, "DROP TABLE " + dropped + ", " + delayed + "; COMMIT"));
       awaitDropRecord(client, dropped);
-      refreshCatalog(client);
       String count =
           queryText(
               client,
@@ -549,7 +547,6 @@ class TransactionIsolationTest {
       Future<Long> commit =
           executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
       awaitDropRecord(observer, dropped);
-      refreshCatalog(observer);
       String count =
           queryText(
               client,
@@ -765,12 +762,13 @@ class TransactionIsolationTest {
     Thread.startVirtualThread(drop);
     try (Connection observer = GATEWAY.openConnection(0)) {
       awaitDropRecord(observer, partition);
-      refreshCatalog(observer);
     }
     return drop;
   }
 
-  private static void awaitConfirmedDrops() {
+  /** While any drop is pending, a gateway does not wait for the writes of another one. */
+  @BeforeEach
+  void awaitConfirmedDrops() {
     await().atMost(Duration.ofMinutes(1)).until(() -> readCatalog().drops().isEmpty());
   }
 
@@ -793,10 +791,15 @@ class TransactionIsolationTest {
     }
   }
 
+  /**
+   * Returns once the gateway of {@code connection} routes without {@code partition}. It polls the
+   * metadata, because a retried query of a status view can commit a shard's prepared writes.
+   */
   private static void awaitDropRecord(Connection connection, String partition) {
-    String query =
-        "SELECT count(*) FROM lockstep.partitions WHERE partition_name = '" + partition + "'";
-    await().atMost(Duration.ofMinutes(1)).until(() -> queryText(connection, query).equals("0"));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> readCatalog().findTableByPartition(partition).isEmpty());
+    refreshCatalog(connection);
   }
 
   /** A gateway reads the newest catalog before it reports a key without a partition. */
