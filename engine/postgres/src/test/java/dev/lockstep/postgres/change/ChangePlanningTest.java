@@ -2,6 +2,7 @@ package dev.lockstep.postgres.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ShardEstimate;
@@ -206,6 +207,21 @@ class ChangePlanningTest {
         "operator2-10: a STABLE function reads another now() in each group of a convergence",
         AssertionError.class,
         () -> assertThat(constants.get(createdKey)).isEqualTo(constants.get(updatedKey)));
+  }
+
+  /** CREATE TABLE refuses this dependency, which no other shard can receive. */
+  @Test
+  void dependencyOnATextSearchConfigurationIsRefused() throws Exception {
+    Connection admin = table.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(admin, "CREATE TEXT SEARCH CONFIGURATION public.keywords (COPY = english)");
+    String ddl = "CREATE INDEX ON t USING gin (to_tsvector('public.keywords', v))";
+
+    Throwable refusal = catchThrowable(() -> table.planChange(ddl, Map.of()));
+
+    OpenBug.expectFailure(
+        "gaps7-4: a change of a single shard accepts a dependency that fails add-shards",
+        AssertionError.class,
+        () -> assertThat(refusal).isNotNull());
   }
 
   @Test
