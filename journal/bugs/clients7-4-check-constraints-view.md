@@ -8,3 +8,4 @@
 - **Open, not attempted:** The rows for `NOT NULL`, whose names contain each shard's OIDs before PostgreSQL 18, and the views
   `column_udt_usage` and `column_column_usage`. Each needs a copy of a definition that differs between versions.
   `listsTheNotNullConstraintsOfAShardedTable` is expected to fail. `information_schema.columns` has these facts.
+- **Limit:** The view has one row for each constraint, as in PostgreSQL 15. PostgreSQL 18 repeats it for each partition.

@@ -181,10 +181,12 @@ class CatalogDifferentialTest {
 
   @Test
   void listsTheCheckConstraintsOfAShardedTable() throws Exception {
+    // PostgreSQL 18 repeats the row of check_constraints for each partition, and 15 does not.
     assertSameResult(
-        "SELECT table_name, constraint_name, check_clause FROM information_schema.table_constraints"
-            + " JOIN information_schema.check_constraints USING (constraint_schema,"
-            + " constraint_name) WHERE constraint_name = 'events_n_check'");
+        "SELECT DISTINCT table_name, constraint_name, check_clause FROM"
+            + " information_schema.table_constraints JOIN information_schema.check_constraints"
+            + " USING (constraint_schema, constraint_name) WHERE constraint_name ="
+            + " 'events_n_check'");
   }
 
   @Test
