@@ -647,13 +647,7 @@ class TransactionIsolationTest {
       String kept = findPartition(job, "expired", 0);
       String first = findPartition(job, "expired", 1);
       String delayed = findPartition(job, "expired", 2);
-      // Each shard gets a second partition, so the scan needs the shards of the dropped ones.
-      for (int index = 3; index < 6; index++) {
-        Jdbc.execute(
-            job,
-            "CREATE TABLE expired_%1$d PARTITION OF expired FOR VALUES FROM (%1$d000) TO (%1$d999)"
-                .formatted(index));
-      }
+      addSecondPartitions(job, "expired");
       Jdbc.execute(job, "INSERT INTO expired VALUES (0), (1000), (2000)");
       Jdbc.execute(client, "BEGIN; SELECT * FROM " + kept);
       Jdbc.execute(holder, "BEGIN; SELECT * FROM expired WHERE id = " + getFirstId(delayed));
@@ -665,6 +659,44 @@ class TransactionIsolationTest {
           .isEqualTo("1");
       Jdbc.execute(client, "COMMIT");
       drop.get();
+    }
+  }
+
+  @Test
+  void readsAllPartitionsOfADropOrNoneInALaterTransaction() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable("outdated");
+        Connection client = GATEWAY.openConnection(0);
+        Connection holder = GATEWAY.openConnection(0)) {
+      String kept = findPartition(job, "outdated", 0);
+      String first = findPartition(job, "outdated", 1);
+      String delayed = findPartition(job, "outdated", 2);
+      addSecondPartitions(job, "outdated");
+      assumeTrue(
+          readCatalog().findTable("outdated").orElseThrow().partitions().stream()
+                  .filter(partition -> partition.shardId() == 2)
+                  .count()
+              > 1);
+      Jdbc.execute(job, "INSERT INTO outdated VALUES (0), (1000), (2000)");
+      Jdbc.execute(holder, "BEGIN; SELECT * FROM outdated WHERE id = " + getFirstId(delayed));
+      Future<Long> drop =
+          executor.submit(() -> Jdbc.update(job, "DROP TABLE " + first + ", " + delayed));
+      String count;
+      try {
+        awaitDropRecord(client, delayed);
+        await().atMost(Duration.ofMinutes(1)).until(() -> readCatalog().drops().size() == 1);
+        Jdbc.execute(client, "BEGIN; SELECT * FROM " + kept);
+        count = queryText(client, "SELECT count(*) FROM outdated");
+        Jdbc.execute(client, "COMMIT");
+      } finally {
+        Jdbc.execute(holder, "COMMIT");
+      }
+      drop.get();
+
+      expectFailure(
+          "core7-3: a transaction that begins during a DROP sees one of its two partitions",
+          AssertionError.class,
+          () -> assertThat(count).isIn("1", "3"));
     }
   }
 
@@ -770,6 +802,16 @@ class TransactionIsolationTest {
   @BeforeEach
   void awaitConfirmedDrops() {
     await().atMost(Duration.ofMinutes(1)).until(() -> readCatalog().drops().isEmpty());
+  }
+
+  /** Each shard gets a second partition, so a scan needs the shards of the dropped ones. */
+  private static void addSecondPartitions(Connection connection, String table) throws SQLException {
+    for (int index = 3; index < 6; index++) {
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE %1$s_%2$d PARTITION OF %1$s FOR VALUES FROM (%2$d000) TO (%2$d999)"
+              .formatted(table, index));
+    }
   }
 
   private static Catalog readCatalog() {
