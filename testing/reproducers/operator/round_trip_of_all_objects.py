@@ -77,6 +77,7 @@ CREATE TABLE events (day int, id bigserial, stage stage, label text, code varcha
 CREATE TABLE events_0 PARTITION OF events FOR VALUES FROM (MINVALUE) TO (1);
 CREATE TABLE events_1 PARTITION OF events FOR VALUES FROM (1) TO (2)
 
+CREATE TABLE usage (id int PRIMARY KEY) PARTITION BY RANGE (id);
 CREATE TABLE accounts (id int PRIMARY KEY, name text COLLATE byte_order) PARTITION BY HASH (id);
 CREATE TABLE accounts_0 PARTITION OF accounts FOR VALUES WITH (MODULUS 2, REMAINDER 0);
 CREATE TABLE accounts_1 PARTITION OF accounts FOR VALUES WITH (MODULUS 2, REMAINDER 1)

@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses statements for shard 0 that reference a managed relation. A view, function or foreign key
@@ -46,16 +48,35 @@ record UtilityChecker(NameResolver names) {
             && (tokens.get(1).isWord("table") || tokens.slice(1, 3).containsKeywords("index"))
             && !tokens.containsKeywords("as")
             && !tokens.containsKeywords("inherits");
+    Set<Token> grantObjects = findGrantObjects(tokens);
     for (int index = 1; index < tokens.size(); index++) {
       Token token = tokens.get(index);
       // An internal name can also be a row type or the text of a regclass constant.
       if (NameResolver.isInternalNamespace(token.value())
-          || (token.isIdentifier() && isRelationPosition(tokens, index, isTableDdl))) {
+          || (token.isIdentifier()
+              && (grantObjects == null || grantObjects.contains(token))
+              && isRelationPosition(tokens, index, isTableDdl))) {
         checkName(token.value(), tokens);
       } else if (hasCode && token.kind() == Token.Kind.STRING) {
         checkCode(token.value(), tokens);
       }
     }
+  }
+
+  /**
+   * Returns the last token of each object of a GRANT or REVOKE, or null for other statements.
+   * Privileges, columns, roles and routines may be named like a managed table.
+   */
+  private static @Nullable Set<Token> findGrantObjects(TokenRange tokens) {
+    if (tokens.matchesWords(0, "alter", "default", "privileges")) {
+      return Set.of();
+    } else if (!tokens.get(0).isAnyWord(Set.of("grant", "revoke"))) {
+      return null;
+    }
+    int end = tokens.findKeywords(tokens.get(0).isWord("grant") ? "to" : "from");
+    return tokens.slice(Math.min(tokens.findKeywords("on") + 1, end), end).splitAtCommas().stream()
+        .map(object -> object.get(object.size() - 1))
+        .collect(Collectors.toSet());
   }
 
   private static boolean isRelationPosition(TokenRange tokens, int index, boolean isTableDdl) {

@@ -111,6 +111,30 @@ class AdministrationTest {
   }
 
   @Test
+  void refusesAGrantOnlyIfItsObjectIsAShardedTable() throws Exception {
+    try (Connection gateway = GATEWAY.openConnection(0)) {
+      Jdbc.execute(gateway, "CREATE TABLE baskets (items int)");
+      Jdbc.execute(gateway, "REVOKE ALL ON baskets FROM reader");
+
+      Jdbc.execute(gateway, "GRANT SELECT (items) ON TABLE public.baskets TO reader");
+
+      assertThat(
+              queryText(
+                  gateway, "SELECT has_column_privilege('reader', 'baskets', 'items', 'SELECT')"))
+          .isEqualTo("t");
+      for (String sql :
+          List.of(
+              "GRANT UPDATE ON items TO reader",
+              "GRANT UPDATE ON TABLE public.items, baskets TO reader",
+              "REVOKE GRANT OPTION FOR SELECT (id) ON baskets, \"items_1\" FROM reader")) {
+        assertThatThrownBy(() -> Jdbc.execute(gateway, sql))
+            .hasMessageContaining("cannot reference sharded relation");
+      }
+      Jdbc.execute(gateway, "DROP TABLE baskets");
+    }
+  }
+
+  @Test
   void refusesATimeConstantThatDiffersBetweenShards() throws Exception {
     String function =
         "CREATE FUNCTION get_time(timestamptz DEFAULT %s) RETURNS timestamptz RETURN $1";
