@@ -39,7 +39,11 @@ IS_INTERRUPTED = "--uninterrupted" not in sys.argv and not IS_ROUTINE_REPLACED a
 if IS_ROUTINE_REPLACED:
     LOST_CHANGES = [*LOST_CHANGES[-2:], SET_RATE.format("convert_cost", 4)]
 if IS_DRAINED:
-    LOST_CHANGES.append("ALTER TABLE fees ADD CHECK (convert_cost(amount) > 0)")  # This one runs in place.
+    # One change runs in place. The other fails at its rows, as it requires the new body of a routine (repair7-1).
+    LOST_CHANGES += [
+        "ALTER TABLE fees ADD CHECK (convert_cost(amount) > 0)",
+        "ALTER TABLE taxes ALTER amount TYPE bigint USING convert_price(amount)",
+    ]
 
 
 def start_acceptance(cluster):
@@ -84,6 +88,7 @@ def run_trial():
             cluster.create_table("costs", partition_count=2, row_count=10)
         if IS_DRAINED:
             cluster.create_table("fees", partition_count=2, row_count=10)
+            cluster.create_table("taxes", partition_count=2, row_count=10)
         copy_replica(cluster, 0)
         execute_statements(cluster, *(["DROP FUNCTION get_rate(int)"] if IS_INTERRUPTED else LOST_CHANGES))
         execute_statements(cluster, INSERT_ROWS, "INSERT INTO events VALUES (1, 2147483647)", SET_FEE.format(2))
@@ -116,6 +121,8 @@ def run_trial():
                 amounts = cluster.log_statement(f"SELECT max(amount) FROM {table}")
                 if isinstance(amounts, str):
                     return True, f"{table} gives {amounts}"
+        if IS_DRAINED and (amounts := execute_statements(cluster, "SELECT DISTINCT amount FROM taxes")) != [(120,)]:
+            return True, f"taxes has {amounts}"
         [(row_count, id_count)] = execute_statements(cluster, "SELECT count(*), count(DISTINCT id) FROM events")
         [(fee,)] = execute_statements(cluster, "SELECT get_fee()")
         return id_count != row_count or fee != 2, f"{row_count} rows have {id_count} distinct ids; the fee is {fee}"

@@ -89,7 +89,20 @@ public final class SharedObjects {
   private static final String APPLY_DEFAULT_GRANTS =
       "SELECT lockstep_roles.edit_roles('grant', '{}', '{}', false)";
 
+  private static final String QUERY_ROUTINE_DIGEST =
+      """
+      SELECT md5(concat(array_agg(concat(oid, ' ', xmin) ORDER BY oid))) FROM (
+        SELECT p.oid, p.xmin FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+        WHERE nspname !~ '^(pg_|lockstep_)'
+        UNION ALL SELECT oid, xmin FROM pg_enum) object
+      """;
+
   private SharedObjects() {}
+
+  /** Returns a value that changes with each DDL on the clients' routines and enum values. */
+  public static String readRoutineDigest(Connection shard) throws SQLException {
+    return Jdbc.queryOne(shard, QUERY_ROUTINE_DIGEST, row -> row.getString(1));
+  }
 
   /** Returns the statements that recreate the clients' roles and memberships through a gateway. */
   public static List<String> readRoleStatements(Connection shard) throws SQLException {

@@ -33,6 +33,7 @@ final class LocalChange {
   private volatile StoredState.StoredChange stored;
   private volatile @Nullable LeasedView sourceVersionLease;
   private volatile BuildProgress.@Nullable Failure externalFailure;
+  private volatile @Nullable String routineDigest;
 
   private volatile boolean preparing;
 
@@ -136,12 +137,17 @@ final class LocalChange {
   }
 
   /**
-   * Returns whether a committed change has failed before its work on any partition, as when an
-   * accepted copy lacks a routine. Unlike the failure of a row, this is cheap to repeat.
+   * Returns whether a failed build is worth repeating: it has not reached a partition, so that is
+   * cheap, or it has not seen the routines and enum values of {@code currentDigest}.
    */
-  boolean hasFailedPlanning() {
+  boolean isRetryDue(String currentDigest) {
     BuildProgress progress = execution.getProgress();
-    return isCommitted() && progress.failure() != null && progress.partitions().isEmpty();
+    return progress.failure() != null
+        && (progress.partitions().isEmpty() || !currentDigest.equals(routineDigest));
+  }
+
+  void setRoutineDigest(String digest) {
+    routineDigest = digest;
   }
 
   boolean isAborted() {

@@ -112,11 +112,12 @@ final class LocalState {
   }
 
   /** Discards the in-memory state of {@code change}, as a restart would. */
-  synchronized void reopenChange(LocalChange change) throws SQLException {
+  synchronized LocalChange reopenChange(LocalChange change) throws SQLException {
     LocalChange successor = new LocalChange(change.getRecord(), engine, peers, stored);
     successor.setStoredChange(change.getStoredChange());
     change.getExecution().close();
     changes.put(change.getRecord().changeId(), successor);
+    return successor;
   }
 
   void closeChange(LocalChange change) {

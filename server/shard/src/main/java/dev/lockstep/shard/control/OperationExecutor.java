@@ -20,6 +20,7 @@ import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StepLog;
+import dev.lockstep.postgres.table.SharedObjects;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -67,7 +68,7 @@ record OperationExecutor(
     if (result instanceof OperationResult.Failed && operation.action().precedesVote()) {
       state
           .findChange(operation.changeId())
-          .filter(LocalChange::hasFailedPlanning)
+          .filter(LocalChange::isCommitted)
           .ifPresent(this::discardFailure);
     }
     // The coordinator repeats DRAIN with every poll.
@@ -89,7 +90,10 @@ record OperationExecutor(
   /** An execution keeps its first failure, but a committed change must outlast the cause. */
   private void discardFailure(LocalChange change) {
     try {
-      state.reopenChange(change);
+      String digest = store.callWithConnection(SharedObjects::readRoutineDigest);
+      if (change.isRetryDue(digest)) {
+        state.reopenChange(change).setRoutineDigest(digest);
+      }
     } catch (SQLException failure) {
       LOG.debug("shard={} cannot reopen a change; its next attempt does", shardId, failure);
     }
