@@ -1,9 +1,13 @@
-# operator7-1: `accept-data-loss` skipped the repair of routines, and exited with 0
+# operator7-1, repair7-2: `accept-data-loss` skipped the repair of routines, and exited with 0
 
 - **Found by:** A model tester of the operator's tools.
 - **Symptom:** The command started while the intact shards were still starting after the same outage. One `UPDATE` then stored the results
   of two function bodies, and a revoked function was callable.
 - **Cause:** The repair treated "no intact shard serves now" like "every shard has a loss". A switchover of the only source had that effect too.
 - **Fix:** It waits up to 2 minutes for an intact shard, unless all of them await the command themselves. Then it exits with 1 and says so.
-- **Test:** `operator2/accepted_copy_is_repaired_without_source.py`.
+- **repair7-2:** A second model tester got the same result when every other shard had had a loss, also one that was repaired long before.
+  The command now compares the shard with one of them, and exits with 1 if they differ.
+- **Rejected:** Copying from such a shard. The timeline does not record whether its repair succeeded, so it could restore a revoked privilege.
+  The shard therefore serves its old routines until the operator corrects them.
+- **Test:** `operator2/accepted_copy_is_repaired_without_source.py`, also with `--earlier-loss`.
 - **Cost:** If all intact shards stay down, the accepted shard's clients wait 4 minutes instead of 2.

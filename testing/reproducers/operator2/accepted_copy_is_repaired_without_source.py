@@ -2,18 +2,52 @@
 """accept-data-loss starts while the intact shard is down, and skips the repair of the copy's old routine.
 
 Expected: the command copies the routine once that shard serves.
+--earlier-loss: the other shard serves, but has had a loss. The command must not exit with 0 and leave the old routine.
 --source-stays-down (open): the command reports its failure. No client should then run the old routine.
 """
 
 import sys
 import time
 
-from trial_support import copy_replica, execute_statements, report_verdict, restore_old_replica
+from trial_support import accept_old_replica, copy_replica, execute_statements, report_verdict, restore_old_replica
 from common import Cluster, wait_until
 
 SET_RATE = "CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT {}'"
+SHARED_NODES = ["shard-0", "shard-1", "shard-2"]
 SOURCE_NODES = ["shard-3", "shard-4", "shard-5"]
 IS_SOURCE_DOWN = "--source-stays-down" in sys.argv
+
+
+def start_acceptance(cluster):
+    """Returns the command, which still runs, once it has recorded the acceptance."""
+    wait_until(
+        lambda: "accepted\n" in cluster.start_command("cluster", "accept-data-loss", 0, "--confirm").stdout,
+        120,
+        "accept-data-loss",
+    )
+    return cluster.processes[-1]
+
+
+def run_trial_after_earlier_loss():
+    with Cluster(shards=2, replicas=3) as cluster:
+        execute_statements(cluster, SET_RATE.format(100))
+        copy_replica(cluster, 1)
+        accept_old_replica(cluster, 1)
+        cluster.wait_until_healthy()
+        copy_replica(cluster, 0)
+        execute_statements(cluster, SET_RATE.format(120))
+        restore_old_replica(cluster, 0)
+        command = start_acceptance(cluster)
+        exit_code, message = command.wait(), command.stderr.read()
+        if exit_code != 1 or "differ from those of shard 1" not in message:
+            return True, f"exit code {exit_code}: {message}"
+        # The repetition starts while the shard has no primary (gaps7-5).
+        cluster.kill_nodes(SHARED_NODES)
+        repetition = cluster.start_command("cluster", "accept-data-loss", 0, "--confirm")
+        time.sleep(3)
+        cluster.start_nodes(SHARED_NODES)
+        message = repetition.communicate()[1]
+        return "differ from those of shard 1" not in message, f"the repetition printed: {message}"
 
 
 def run_trial():
@@ -25,20 +59,17 @@ def run_trial():
         execute_statements(cluster, SET_RATE.format(120))
         cluster.kill_nodes(SOURCE_NODES)
         restore_old_replica(cluster, 0)
-        wait_until(
-            lambda: "accepted\n" in cluster.start_command("cluster", "accept-data-loss", 0, "--confirm").stdout,
-            120,
-            "accept-data-loss",
-        )
-        command = cluster.processes[-1]
+        command = start_acceptance(cluster)
         if not IS_SOURCE_DOWN:
             time.sleep(3)
             cluster.start_nodes(SOURCE_NODES)
-        exit_code = command.wait()
+        exit_code, message = command.wait(), command.stderr.read()
+        if IS_SOURCE_DOWN and (exit_code != 1 or "none of the shards [1] serves" not in message):
+            raise RuntimeError(f"the missing source is not reported; exit code {exit_code}: {message}")
         wait_until(lambda: isinstance(cluster.log_statement("SELECT 1 FROM get_rate()"), list), 120, "shard 0")
         result = cluster.log_statement("SELECT get_rate()")
         is_bug = result == [(100,)] if IS_SOURCE_DOWN else (exit_code, result) != (0, [(120,)])
-        return is_bug, f"the rate is {result} after exit code {exit_code}: {command.stderr.read()}"
+        return is_bug, f"the rate is {result} after exit code {exit_code}: {message}"
 
 
-report_verdict(run_trial)
+report_verdict(run_trial_after_earlier_loss if "--earlier-loss" in sys.argv else run_trial)

@@ -51,16 +51,19 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
 
   /** Returns what the operator must still correct, or nothing. */
   public Optional<String> repairObjects() throws InterruptedException {
-    List<Integer> intactIds;
+    List<Integer> candidateIds = listIntactShards();
+    List<Integer> servingIds;
     try {
-      intactIds = awaitIntactShards();
+      servingIds = awaitServingShards(candidateIds.isEmpty() ? listOtherShards() : candidateIds);
     } catch (IOException failure) {
       return Optional.of("nothing was copied, because " + failure.getMessage());
     }
-    if (intactIds.isEmpty()) {
+    if (servingIds.isEmpty()) {
       return Optional.empty();
     }
-    int sourceId = intactIds.getFirst();
+    // Another command can have accepted the loss of a candidate during the wait.
+    List<Integer> intactIds = listIntactShards().stream().filter(servingIds::contains).toList();
+    int sourceId = (intactIds.isEmpty() ? servingIds : intactIds).getFirst();
     if (!Polling.waitUntil(START_TIMEOUT, POLL_INTERVAL, () -> cluster.isShardServing(shardId))) {
       return Optional.of("shard " + shardId + " has not started serving");
     }
@@ -69,10 +72,31 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
       var _ = new RepeatedChanges(cluster, shardId).awaitChanges(Duration.ofSeconds(2));
       // The preferred replica takes over as soon as it has been rebuilt.
       return cluster.readFromPrimary(
-          shardId, target -> copyObjects(sourceId, target, intactIds.getLast()));
+          shardId,
+          target ->
+              intactIds.isEmpty()
+                  ? compareObjects(sourceId, target)
+                  : copyObjects(sourceId, target, intactIds.getLast()));
     } catch (SQLException | IOException | IllegalStateException failure) {
       return Optional.of("copying from shard " + sourceId + " failed: " + failure.getMessage());
     }
+  }
+
+  /** Either shard can be the stale one. Shard 0 also has objects that no other shard can have. */
+  private Optional<String> compareObjects(int peerId, Connection target) throws SQLException {
+    try (Connection peer = cluster.connectToPrimary(peerId)) {
+      return (shardId == 0 || containsObjects(peer, target))
+              && (peerId == 0 || containsObjects(target, peer))
+          ? Optional.empty()
+          : Optional.of(
+              "they or their privileges differ from those of shard %d, and nothing was copied, because every shard has had a loss"
+                  .formatted(peerId));
+    }
+  }
+
+  private static boolean containsObjects(Connection shard, Connection other) throws SQLException {
+    return readStatements(shard).containsAll(readStatements(other))
+        && SharedObjects.containsPrivileges(shard, other);
   }
 
   private Optional<String> copyObjects(int sourceId, Connection target, int witnessId)
@@ -154,30 +178,37 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
     return statement.lines().findFirst().orElseThrow();
   }
 
-  /** Returns the intact shards that serve, or none if all other shards have a loss too. */
-  private List<Integer> awaitIntactShards() throws IOException, InterruptedException {
+  /** Returns those of {@code shardIds} that serve, or none if all await accept-data-loss. */
+  private List<Integer> awaitServingShards(List<Integer> shardIds)
+      throws IOException, InterruptedException {
     long deadline = System.nanoTime() + SOURCE_TIMEOUT.toNanos();
     while (true) {
-      List<Integer> intactIds = listIntactShards();
-      List<Integer> servingIds = intactIds.stream().filter(cluster::isShardServing).toList();
+      List<Integer> servingIds = shardIds.stream().filter(cluster::isShardServing).toList();
       if (!servingIds.isEmpty()
           || ClusterStatus.readStatus(cluster, false)
               .listUnacceptedShardIds()
-              .containsAll(intactIds)) {
+              .containsAll(shardIds)) {
         return servingIds;
       } else if (System.nanoTime() - deadline > 0) {
         throw new IOException(
-            "none of the shards %s serves; repeat this command once one does".formatted(intactIds));
+            "none of the shards %s serves; repeat this command once one does".formatted(shardIds));
       }
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  /** Returns the other shards without a recorded loss, with shard 0 last. */
+  /** Returns the other shards without a recorded loss. */
   private List<Integer> listIntactShards() {
     List<TimelineEvent> events = cluster.metadata().query(new Query.GetTimeline()).events();
+    return listOtherShards().stream()
+        .filter(id -> events.stream().noneMatch(event -> event.isDataLossOf(id)))
+        .toList();
+  }
+
+  /** Shard 0 is last. */
+  private List<Integer> listOtherShards() {
     return cluster.config().listMemberIds().stream()
-        .filter(id -> id != shardId && events.stream().noneMatch(event -> event.isDataLossOf(id)))
+        .filter(id -> id != shardId)
         .sorted(Comparator.comparing(id -> id == 0))
         .toList();
   }

@@ -14,6 +14,7 @@ import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.WalPosition;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -27,6 +28,9 @@ import picocli.CommandLine.Parameters;
     description =
         "Lets a shard that lost a majority of its disks serve from its most advanced copy.")
 final class AcceptDataLossCommand implements Callable<Integer> {
+  private static final Duration ELECTION_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin JsonOption output = new JsonOption();
 
@@ -90,10 +94,24 @@ final class AcceptDataLossCommand implements Callable<Integer> {
     }
   }
 
-  private boolean isAccepted(ClusterConnection connection) {
-    return connection.metadata().query(new Query.GetTimeline()).events().stream()
-            .anyMatch(event -> event.isDataLossOf(shardId))
-        && connection.isShardServing(shardId);
+  /** During a switchover the shard neither serves nor has a copy that waits for this command. */
+  private boolean isAccepted(ClusterConnection connection)
+      throws IOException, InterruptedException {
+    if (connection.metadata().query(new Query.GetTimeline()).events().stream()
+        .noneMatch(event -> event.isDataLossOf(shardId))) {
+      return false;
+    }
+    long deadline = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
+    while (!connection.isShardServing(shardId)) {
+      if (System.nanoTime() - deadline > 0
+          || ClusterStatus.readStatus(connection, false)
+              .listUnacceptedShardIds()
+              .contains(shardId)) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return true;
   }
 
   /** Repairs this shard and those that still await a repair, and admits clients to them. */
