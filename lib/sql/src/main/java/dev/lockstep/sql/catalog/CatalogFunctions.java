@@ -48,6 +48,7 @@ record CatalogFunctions(String remoteRelations) {
       } else if (!isCall
           && end > 0
           && RemoteCall.OID_COLUMNS.contains(name)
+          && !(name.equals("relid") && equals(LOCAL))
           && isPrinted(tokens, start, end)) {
         replacement = rewriteRegclassCast(expression, tokens.slice(start, index + 1));
       }
@@ -58,12 +59,14 @@ record CatalogFunctions(String remoteRelations) {
     return editor.renderTokens();
   }
 
-  /** Returns whether a regclass value is cast further or is not an operand. */
+  /** Returns whether a regclass value is cast further, except to oid, or is not an operand. */
   private static boolean isPrinted(TokenRange tokens, int start, int end) {
-    return tokens.get(end).isSymbol("::")
-        || ((tokens.get(start - 1).isSymbol(",") || tokens.get(start - 1).isIdentifier())
-            && !tokens.get(end).isSymbol("=")
-            && !tokens.get(end).isWord("in"));
+    if (tokens.get(end).isSymbol("::")) {
+      return !tokens.get(end + 1).isWord("oid");
+    }
+    return (tokens.get(start - 1).isSymbol(",") || tokens.get(start - 1).isIdentifier())
+        && !tokens.get(end).isSymbol("=")
+        && !tokens.get(end).isWord("in");
   }
 
   private String rewriteRegclassCast(TokenRange cast, TokenRange oid) {

@@ -90,7 +90,7 @@ record CatalogScope(
   /** Returns whether a function or cast can receive a virtual OID of a statistics view. */
   boolean resolvesStatisticsOids(int localShardId) {
     return (containsIdentifier("relid") || containsIdentifier("indexrelid"))
-        && (containsIdentifier("regclass")
+        && (castsVariableToRegclass()
             || query.tree().findNodes(NodeKind.CALL).stream()
                 .anyMatch(call -> FunctionAllowlist.isRewritten(call.getName())))
         && query.relations().stream()
@@ -100,6 +100,17 @@ record CatalogScope(
                 tableNames ->
                     tableNames.isEmpty()
                         || !tableNames.stream().allMatch(name -> isOnShard(name, localShardId)));
+  }
+
+  /** Returns whether regclass occurs other than in the cast of a string constant. */
+  private boolean castsVariableToRegclass() {
+    TokenRange tokens = query.tokens();
+    return tokens.containsIndex(
+        index ->
+            tokens.get(index).isIdentifier()
+                && tokens.get(index).value().equals("regclass")
+                && !(tokens.get(index - 1).isSymbol("::")
+                    && tokens.get(index - 2).kind() == Token.Kind.STRING));
   }
 
   private boolean isInLocalJoin(RelationReference reference) {

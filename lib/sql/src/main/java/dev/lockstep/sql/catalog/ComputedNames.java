@@ -68,7 +68,10 @@ final class ComputedNames {
   /** Returns whether the token at {@code index} follows {@code =} or {@code = (SELECT}. */
   private static boolean isComparedOperand(TokenRange tokens, int index) {
     boolean startsSubquery =
-        tokens.get(index - 1).isWord("select") && tokens.get(index - 2).isSymbol("(");
+        tokens.get(index - 1).isWord("select")
+            && tokens.get(index - 2).isSymbol("(")
+            // GROUP BY may repeat the expression, which must then remain equal.
+            && !tokens.getGroupContent(index - 2).containsKeywords("group", "by");
     return tokens.get(index - (startsSubquery ? 3 : 1)).isSymbol("=");
   }
 

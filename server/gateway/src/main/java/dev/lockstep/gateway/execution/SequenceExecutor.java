@@ -57,7 +57,7 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
         : name;
   }
 
-  /** The text of such a column is a number, which the shard that has read it must resolve. */
+  /** The text of such a column may be a number, which the shard that has read it must resolve. */
   private static boolean isOidColumn(TokenRange name) {
     return name.get(name.size() - 1).isWord("oid")
         && (name.size() == 1 || (name.size() == 3 && name.get(1).isSymbol(".")));
@@ -125,7 +125,10 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
     String argumentQuery =
         "SELECT (%s)::text AS name, (%s)::int8 AS value, (%s)::bool AS is_called %s"
             .formatted(
-                isOidColumn(name) ? name + "::regclass" : name,
+                isOidColumn(name)
+                    ? "CASE WHEN %1$s::text ~ '^[0-9]+$' THEN (%1$s::regclass)::text ELSE %1$s::text END"
+                        .formatted(name)
+                    : name,
                 arguments.get(1),
                 arguments.size() == 3 ? arguments.get(2) : "true",
                 tokens.sliceFrom(tokens.skipGroup(listIndex)));

@@ -14,6 +14,7 @@ import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.ObjectModification;
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.TokenRange;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.BoundStatement;
@@ -88,6 +89,19 @@ record StatementContext(Session session, Versions versions) implements QueryCont
             kind ->
                 kind == ObjectModification.Kind.DEFINITION
                     || kind == ObjectModification.Kind.ALTERATION);
+  }
+
+  @Override
+  public boolean namesDefinedRoutine(TokenRange tokens) {
+    return session.getTransaction().getModifications().stream()
+        .filter(modification -> modification.kind() == ObjectModification.Kind.DEFINITION)
+        .map(ObjectModification::name)
+        .anyMatch(
+            name ->
+                tokens.containsIndex(
+                    index ->
+                        tokens.get(index).isIdentifier()
+                            && tokens.get(index).value().equals(name)));
   }
 
   @Override

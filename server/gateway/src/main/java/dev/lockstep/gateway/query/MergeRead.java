@@ -61,7 +61,8 @@ final class MergeRead {
     readsMergeShard = route.query().hasUnmanagedRelations() || volatility != Volatility.IMMUTABLE;
     // A scratch transaction would call the committed definitions of the routines.
     boolean mayCallModifiedRoutine =
-        read.prepared().routineCalls().mayCallUserRoutine() && context.hasModifiedSharedObjects();
+        (read.prepared().routineCalls().mayCallUserRoutine() && context.hasModifiedSharedObjects())
+            || context.namesDefinedRoutine(route.query().syntax().tokens());
     requiresClientSession =
         (readsMergeShard || mayCallModifiedRoutine) && context.hasPrivateSnapshot(mergeShardId);
     collector =

@@ -166,6 +166,51 @@ class CatalogDifferentialTest {
     assertSameResult(query);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT relname, relid::regclass::oid = relid FROM pg_stat_user_tables WHERE relname ~"
+            + " '^events_'",
+        "SELECT relid::regclass FROM pg_stat_all_tables WHERE relname = 'pg_am' UNION SELECT"
+            + " 'pg_am'::regclass",
+        "SELECT pg_stat_get_xact_numscans(relid) >= 0 FROM pg_stat_all_tables WHERE relid ="
+            + " 'pg_am'::regclass"
+      })
+  void keepsTheTypeOfARelationOfAStatisticsView(String query) throws Exception {
+    assertSameResult(query);
+  }
+
+  @Test
+  void joinsByTheRegclassOfAStatisticsView() {
+    expectFailure(
+        "sql7-2: the output column relid::regclass has type text",
+        "42883",
+        () ->
+            assertSameResult(
+                "SELECT relname FROM (SELECT relid::regclass AS relation FROM pg_stat_user_tables"
+                    + " WHERE relname ~ '^events_') s JOIN pg_class ON oid = relation"));
+  }
+
+  @Test
+  void findsTheRootOfEachPartition() {
+    expectFailure(
+        "sql7-3: pg_partition_root is NULL for a partition of another shard",
+        AssertionError.class,
+        () ->
+            assertSameResult(
+                "SELECT relname, pg_partition_root(oid) IS NULL FROM pg_class WHERE relname ~"
+                    + " '^events_[0-9]$'"));
+  }
+
+  @Test
+  void groupsByAComputedNameInAComparedSubquery() throws Exception {
+    assertSameResult(
+        """
+        SELECT relname FROM pg_class WHERE oid = (SELECT (schemaname || '.' || tablename)::regclass
+          FROM pg_tables WHERE tablename = 'pg_am' GROUP BY (schemaname || '.' || tablename)::regclass)
+        """);
+  }
+
   @Test
   void resolvesAComputedNameInAComparedSubquery() throws Exception {
     // MikroORM reads comments in this form.

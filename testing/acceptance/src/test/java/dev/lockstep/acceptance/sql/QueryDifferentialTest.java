@@ -239,6 +239,77 @@ class QueryDifferentialTest {
   }
 
   @Test
+  void mergesWithAReplacedOverloadOrFieldNotation() throws Exception {
+    String overload =
+        "CREATE OR REPLACE FUNCTION round(n float8, digits int) RETURNS float8 IMMUTABLE RETURN n *"
+            + " ";
+    String function =
+        "CREATE OR REPLACE FUNCTION scale_count(n bigint) RETURNS bigint IMMUTABLE RETURN n * ";
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      createTypedTable(session, "tolls");
+      executeAll(session, overload + 1, function + 1);
+      try {
+        executeAll(
+            session,
+            "BEGIN",
+            overload + 100,
+            function + 100,
+            "SELECT status, round(count(*)::float8, 2) FROM tolls GROUP BY status",
+            "SELECT status, (count(*)).scale_count FROM tolls GROUP BY status");
+      } finally {
+        executeAll(session, "ROLLBACK", "DROP FUNCTION round(float8, int)");
+      }
+    }
+  }
+
+  @Test
+  void mergesWithAReplacedRoutineBehindFieldNotation() throws Exception {
+    String definition =
+        "CREATE OR REPLACE FUNCTION compute_duty(n bigint) RETURNS bigint IMMUTABLE RETURN n * ";
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      createTypedTable(session, "duties");
+      executeAll(
+          session,
+          definition + 1,
+          "CREATE FUNCTION total_duty(n bigint) RETURNS bigint IMMUTABLE RETURN compute_duty(n)",
+          "BEGIN",
+          definition + 100);
+      expectFailure(
+          "sql7-1: a merge calls the old body of a routine that it reaches only through (x).f",
+          AssertionError.class,
+          () ->
+              session.assertSameResult(
+                  "SELECT status, (count(*)).total_duty FROM duties GROUP BY status"));
+    }
+  }
+
+  @Test
+  void mergesWithADomainThatItsTransactionHasCreated() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      createTypedTable(session, "parcels");
+      executeAll(session, "BEGIN", "CREATE DOMAIN parcel_count AS int");
+      expectFailure(
+          "sql7-4: a merge through temporary tables does not see a type of its transaction",
+          "42704",
+          () ->
+              session.assertSameResult(
+                  "SELECT status, count(*)::parcel_count FROM parcels GROUP BY status"));
+    }
+  }
+
+  @Test
+  void setsASequenceByATextColumnCalledOid() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(
+          session,
+          "CREATE TABLE vouchers (id serial PRIMARY KEY) PARTITION BY RANGE (id)",
+          "CREATE TABLE vouchers_0 PARTITION OF vouchers FOR VALUES FROM (0) TO (1000)",
+          "SELECT setval(oid, 700) FROM (SELECT 'public.vouchers_id_seq'::text AS oid) t",
+          "SELECT setval(oid, 800) FROM pg_class WHERE relname = 'vouchers_id_seq'");
+    }
+  }
+
+  @Test
   void joinsUserDefinedTypesInTheTransactionOfTheClient() throws Exception {
     String query =
         "SELECT id, status, history, pair, weight FROM tasks JOIN kinds ON weight = id + 1 ORDER BY"
