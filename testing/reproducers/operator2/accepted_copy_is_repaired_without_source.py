@@ -13,6 +13,7 @@ from trial_support import accept_old_replica, copy_replica, execute_statements, 
 from common import Cluster, wait_until
 
 SET_RATE = "CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT {}'"
+SET_WEIGHT = "CREATE OR REPLACE FUNCTION get_weight({}) RETURNS int IMMUTABLE RETURN {}"
 SHARED_NODES = ["shard-0", "shard-1", "shard-2"]
 SOURCE_NODES = ["shard-3", "shard-4", "shard-5"]
 IS_SOURCE_DOWN = "--source-stays-down" in sys.argv
@@ -26,6 +27,28 @@ def start_acceptance(cluster):
         "accept-data-loss",
     )
     return cluster.processes[-1]
+
+
+def check_corrected_shard(cluster):
+    """A repetition rebuilds an index with an old body (restore7-2), and reports a missing overload (restore7-1)."""
+    cluster.wait_until_healthy()
+    execute_statements(
+        cluster,
+        SET_RATE.format(120),
+        SET_WEIGHT.format("int", 1),
+        "CREATE TABLE crates AS SELECT 1 AS id",
+        "CREATE INDEX ON crates (get_weight(id))",
+        SET_WEIGHT.format("int", 2),
+        SET_WEIGHT.format("bigint", 3),
+    )
+    cluster.run_command("cluster", "accept-data-loss", 0, "--confirm", check=True)
+    if not execute_statements(cluster, "SET enable_seqscan = off", "SELECT id FROM crates WHERE get_weight(id) = 2"):
+        return True, "the index misses its row"
+    execute_statements(
+        cluster, "SET ROLE lockstep_routine; DROP FUNCTION public.get_weight(bigint)", url=cluster.get_primary_url(1)
+    )
+    message = cluster.run_command("cluster", "accept-data-loss", 1, "--confirm").stderr
+    return "differ from those of shard 0" not in message, f"without an overload, the command printed: {message}"
 
 
 def run_trial_after_earlier_loss():
@@ -47,7 +70,9 @@ def run_trial_after_earlier_loss():
         time.sleep(3)
         cluster.start_nodes(SHARED_NODES)
         message = repetition.communicate()[1]
-        return "differ from those of shard 1" not in message, f"the repetition printed: {message}"
+        if "differ from those of shard 1" not in message:
+            return True, f"the repetition printed: {message}"
+        return check_corrected_shard(cluster)
 
 
 def run_trial():

@@ -82,11 +82,12 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
     }
   }
 
-  /** Either shard can be the stale one. Shard 0 also has objects that no other shard can have. */
+  /** Copies nothing, because either shard can be the stale one. */
   private Optional<String> compareObjects(int peerId, Connection target) throws SQLException {
+    // The operator repeats the command after correcting a routine.
+    rebuildFunctionIndexes(target);
     try (Connection peer = cluster.connectToPrimary(peerId)) {
-      return (shardId == 0 || containsObjects(peer, target))
-              && (peerId == 0 || containsObjects(target, peer))
+      return containsObjects(peer, shardId, target) && containsObjects(target, peerId, peer)
           ? Optional.empty()
           : Optional.of(
               "they or their privileges differ from those of shard %d, and nothing was copied, because every shard has had a loss"
@@ -94,9 +95,14 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
     }
   }
 
-  private static boolean containsObjects(Connection shard, Connection other) throws SQLException {
-    return readStatements(shard).containsAll(readStatements(other))
-        && SharedObjects.containsPrivileges(shard, other);
+  /** Shard 0 has further objects that depend on unpartitioned relations, but no such overloads. */
+  private static boolean containsObjects(Connection shard, int otherId, Connection other)
+      throws SQLException {
+    return otherId == 0
+        ? SharedDefinitions.findShadowingOverloads(readOverloads(other), readOverloads(shard))
+            .isEmpty()
+        : readStatements(shard).containsAll(readStatements(other))
+            && SharedObjects.containsPrivileges(shard, other);
   }
 
   private Optional<String> copyObjects(int sourceId, Connection target, int witnessId)

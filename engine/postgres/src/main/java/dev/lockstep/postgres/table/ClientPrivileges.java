@@ -63,7 +63,7 @@ public final class ClientPrivileges {
         JOIN default_kind ON code = defaclobjtype JOIN user_schema n ON n.oid = defaclnamespace
       )
       SELECT prefix || command, concat(prefix, object, column_list) FROM target, LATERAL (
-        SELECT 1, format('REVOKE ALL%s ON %s FROM %s', column_list, object, (SELECT string_agg(name, ', ') FROM client))
+        SELECT 1, format('REVOKE ALL%s ON %s FROM %s', column_list, object, (SELECT string_agg(name, ', ' ORDER BY name) FROM client))
         UNION ALL
         SELECT 2, format('GRANT %s ON %s TO %s%s', string_agg(DISTINCT privilege_type || column_list, ', '),
           object, name, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
