@@ -500,6 +500,40 @@ class TransactionIsolationTest {
   }
 
   @Test
+  void runsTheRoutinesOfADelayedDropForTheNextLockHolder() throws Exception {
+    String definition = "CREATE OR REPLACE FUNCTION get_tariff() RETURNS int IMMUTABLE RETURN ";
+    String lock = "UPDATE tariff_run SET run_count = run_count + 1 RETURNING run_count";
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable("tariff_log");
+        Connection client = GATEWAY.createTable("tariff");
+        Connection holder = GATEWAY.openConnection(0)) {
+      String dropped = findPartition(job, "tariff_log", 1);
+      Jdbc.execute(job, "CREATE TABLE tariff_run AS SELECT 0 AS run_count");
+      Jdbc.execute(job, definition + 1);
+      String partition = findPartition(job, "tariff", 2);
+      Jdbc.execute(job, "INSERT INTO tariff VALUES (" + getFirstId(partition) + ")");
+      Jdbc.execute(holder, "BEGIN; SELECT * FROM " + dropped);
+      Jdbc.execute(job, "BEGIN; " + lock + "; " + definition + 2);
+      Future<Long> commit =
+          executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
+      try {
+        awaitDropRecord(client, dropped);
+        assertThat(queryText(client, lock)).isEqualTo("2");
+
+        String tariff = queryText(client, "SELECT get_tariff() FROM " + partition);
+
+        expectFailure(
+            "commit7-1: other shards run the old body after shard 0 has committed the new one",
+            AssertionError.class,
+            () -> assertThat(tariff).isEqualTo("2"));
+      } finally {
+        Jdbc.execute(holder, "COMMIT");
+        commit.get();
+      }
+    }
+  }
+
+  @Test
   void readsTheWritesOfADropThatWaitsForAnotherPartition() throws Exception {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection job = GATEWAY.createTable("probe");
