@@ -1,6 +1,9 @@
 package dev.lockstep.postgres.change;
 
 import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.postgres.change.throttle.BulkGrant;
+import dev.lockstep.postgres.change.throttle.HostScheduler;
+import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.LatencyBudget;
-import dev.lockstep.postgres.change.HostScheduler.Demand;
+import dev.lockstep.postgres.change.throttle.BulkGrant;
+import dev.lockstep.postgres.change.throttle.HostScheduler;
+import dev.lockstep.postgres.change.throttle.HostScheduler.Demand;
+import dev.lockstep.postgres.change.throttle.LatencyController;
+import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;

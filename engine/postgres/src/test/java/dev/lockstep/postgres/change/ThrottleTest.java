@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.LatencyBudget;
 import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.time.Duration;

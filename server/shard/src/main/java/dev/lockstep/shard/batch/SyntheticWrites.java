@@ -1,7 +1,7 @@
 package dev.lockstep.shard.batch;
 
 import dev.lockstep.core.ClientLogin;
-import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.sql.Parameter;

@@ -2,7 +2,7 @@ package dev.lockstep.shard.batch;
 
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.core.ClientLogin;
-import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionLease;
 import dev.lockstep.shard.backend.ConnectionPool;

@@ -1,6 +1,6 @@
 package dev.lockstep.shard.batch;
 
-import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.wire.Message;

@@ -1,9 +1,9 @@
 package dev.lockstep.shard.control;
 
-import dev.lockstep.postgres.change.BulkGrant;
-import dev.lockstep.postgres.change.HostScheduler;
 import dev.lockstep.postgres.change.ShardEnvironment;
-import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.change.throttle.BulkGrant;
+import dev.lockstep.postgres.change.throttle.HostScheduler;
+import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import dev.lockstep.postgres.table.SequenceStride;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.shard.data.DataServer;

@@ -16,7 +16,7 @@ import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.SwapGate;
-import dev.lockstep.postgres.change.copy.MoveSourceChange;
+import dev.lockstep.postgres.change.move.MoveSourceChange;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.rpc.RpcException;
 import java.sql.SQLException;

@@ -2,9 +2,9 @@ package dev.lockstep.shard.control;
 
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
-import dev.lockstep.postgres.change.BulkGrant;
-import dev.lockstep.postgres.change.HostScheduler;
-import dev.lockstep.postgres.change.HostScheduler.Demand;
+import dev.lockstep.postgres.change.throttle.BulkGrant;
+import dev.lockstep.postgres.change.throttle.HostScheduler;
+import dev.lockstep.postgres.change.throttle.HostScheduler.Demand;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcMethod;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package dev.lockstep.shard.data;
 import dev.lockstep.client.BackupMethods;
 import dev.lockstep.client.SequenceMethods;
 import dev.lockstep.common.NodeRole;
-import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import dev.lockstep.rpc.CallerPolicy;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;

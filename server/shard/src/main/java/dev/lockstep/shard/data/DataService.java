@@ -3,7 +3,7 @@ package dev.lockstep.shard.data;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.common.Polling;
 import dev.lockstep.postgres.change.SwapGate;
-import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.backend.CommitBarrier;
 import dev.lockstep.shard.backend.ServingAuthority;

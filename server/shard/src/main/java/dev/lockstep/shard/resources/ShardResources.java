@@ -2,7 +2,7 @@ package dev.lockstep.shard.resources;
 
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.rpc.NodeContext;

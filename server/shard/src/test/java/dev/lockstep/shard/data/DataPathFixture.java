@@ -11,7 +11,7 @@ import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.SwapGate;
-import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.postgres.table.ClientRoles;

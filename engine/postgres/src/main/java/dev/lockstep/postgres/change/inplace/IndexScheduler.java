@@ -6,7 +6,7 @@ import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.Throttle;
-import dev.lockstep.postgres.change.copy.BuildFailures;
+import dev.lockstep.postgres.change.build.context.BuildFailures;
 import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
 import java.sql.SQLException;

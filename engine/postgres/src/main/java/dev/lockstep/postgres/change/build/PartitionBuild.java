@@ -1,0 +1,394 @@
+package dev.lockstep.postgres.change.build;
+
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.BuildProgress.PartitionState;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.LockPolicy;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
+import dev.lockstep.postgres.change.build.context.BuildContext;
+import dev.lockstep.postgres.change.build.context.RejectedRowLocator;
+import dev.lockstep.postgres.change.build.context.UpdateRate;
+import dev.lockstep.postgres.change.build.copy.ChunkCopier;
+import dev.lockstep.postgres.change.build.copy.CopyRewind;
+import dev.lockstep.postgres.change.build.copy.FrozenCopier;
+import dev.lockstep.postgres.change.build.copy.ShadowIndexes;
+import dev.lockstep.postgres.change.build.copy.ShadowMaintenance;
+import dev.lockstep.postgres.change.build.replay.LogReplayer;
+import dev.lockstep.postgres.change.build.replay.StaleRowRemoval;
+import dev.lockstep.postgres.change.build.verify.PartitionVerifier;
+import dev.lockstep.postgres.change.capture.CaptureTriggers;
+import dev.lockstep.postgres.change.capture.ShadowGuard;
+import dev.lockstep.postgres.change.checkpoint.Checkpoints;
+import dev.lockstep.postgres.change.checkpoint.Checkpoints.BuildMode;
+import dev.lockstep.postgres.change.checkpoint.Checkpoints.PartitionCheckpoint;
+import dev.lockstep.postgres.change.checkpoint.PartitionTables;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Takes one partition from its checkpoint to READY: capture, copy, index, catch up, verify. A small
+ * partition is copied and verified in one transaction, with its indexes in place.
+ *
+ * <p>Each step starts from the stored checkpoint, so resuming is the normal path. One thread at a
+ * time builds; any thread may read the state.
+ */
+final class PartitionBuild {
+  /**
+   * Below this size, maintaining indexes row by row is cheaper than dropping and rebuilding them.
+   */
+  static final long SMALL_PARTITION_BYTES = 1 << 20;
+
+  private static final Duration MAX_SMALL_COPY_DELAY = Duration.ofSeconds(2);
+  private static final long SAMPLE_BLOCK_COUNT = 256;
+
+  /** The largest backlog that the verification's transaction replays. */
+  static final long MAX_VERIFICATION_WEIGHT = 25_000;
+
+  private final BuildContext context;
+  private final PartitionTables partition;
+  private final LogReplayer replayer;
+  private final UpdateRate updateRate;
+  private final AtomicLong copiedRowCount = new AtomicLong();
+  private volatile PartitionPhase phase;
+  private volatile long totalRowCount;
+
+  /** True before {@code phase} is READY, while the backlog of the verification is replayed. */
+  private volatile boolean verified;
+
+  /** The copy of a small partition commits its READY checkpoint before the vacuum. */
+  private boolean requiresVacuum;
+
+  /** Only the first attempt streams, so that repeated crashes cannot prevent progress. */
+  private boolean mayStream;
+
+  private boolean frozen;
+  private boolean rejected;
+  private boolean followsCorrection;
+
+  PartitionBuild(
+      BuildContext context,
+      PartitionCheckpoint checkpoint,
+      long estimatedRowCount,
+      UpdateRate updateRate) {
+    this.updateRate = updateRate;
+    this.context = context;
+    this.partition = checkpoint.tables();
+    this.replayer = new LogReplayer(context, partition, () -> verified || isReady());
+    this.phase = checkpoint.phase();
+    this.mayStream = checkpoint.phase() == PartitionPhase.PENDING;
+    this.totalRowCount =
+        checkpoint.phase() == PartitionPhase.PENDING ? estimatedRowCount : checkpoint.rowCount();
+  }
+
+  PartitionTables getTables() {
+    return partition;
+  }
+
+  LogReplayer getReplayer() {
+    return replayer;
+  }
+
+  boolean isReady() {
+    return phase == PartitionPhase.READY;
+  }
+
+  PartitionState getState() {
+
+    long total = totalRowCount;
+    return new PartitionState(
+        phase, isCopied() ? total : Math.min(total, copiedRowCount.get()), total);
+  }
+
+  boolean isCopied() {
+    return phase.compareTo(PartitionPhase.COPYING) > 0;
+  }
+
+  /**
+   * Detaches the shadow partition ahead of its copy. Later, DETACH would wait for other partitions'
+   * transactions.
+   */
+  void detachEarly() throws SQLException, InterruptedException {
+    PartitionCheckpoint checkpoint = readCheckpoint();
+    if (checkpoint.phase() == PartitionPhase.PENDING && checkpoint.attachStatements().isEmpty()) {
+      new ShadowIndexes(context, partition).detachPartition(PartitionPhase.PENDING);
+    }
+  }
+
+  /** Makes the next attempt discard the copies of rows that have been corrected by then. */
+  void recordRejection() {
+    rejected = true;
+  }
+
+  private PartitionCheckpoint readCheckpoint() throws SQLException, InterruptedException {
+    return context
+        .connections()
+        .callWithConnection(
+            connection ->
+                context.checkpoints().findPartition(connection, partition.name()).orElseThrow());
+  }
+
+  /**
+   * Runs the remaining steps, and {@code phaseListener} before each. After an exception it may be
+   * called again.
+   */
+  void buildPartition(Runnable phaseListener) throws SQLException, InterruptedException {
+    if (rejected) {
+      new CopyRewind(context, readCheckpoint()).rewindCopy();
+      frozen = false;
+      rejected = false;
+      followsCorrection = true;
+    }
+    while (!isReady()) {
+      PartitionCheckpoint checkpoint = readCheckpoint();
+      if (checkpoint.phase() != PartitionPhase.PENDING) {
+        totalRowCount = checkpoint.rowCount();
+      }
+      if (checkpoint.phase() == PartitionPhase.READY && requiresVacuum) {
+        new ShadowMaintenance(context).vacuumPartition(partition);
+      }
+      phase = checkpoint.phase();
+      phaseListener.run();
+      switch (checkpoint.phase()) {
+        case PENDING -> startCapture();
+        case COPYING -> copyRows(checkpoint);
+        case INDEXING -> new ShadowIndexes(context, partition).buildAndAttach(checkpoint, frozen);
+        case CATCHING_UP, VERIFYING -> catchUpAndVerify(checkpoint);
+        case READY -> {}
+      }
+    }
+  }
+
+  /**
+   * The lock waits for open writers, so every row is either in the counted blocks or in the log.
+   */
+  private void startCapture() throws SQLException, InterruptedException {
+    context.throttle().awaitRowBudget(0);
+    double rowsPerBlock = context.connections().callWithConnection(this::sampleRowsPerBlock);
+    CaptureTriggers triggers = context.connections().callWithConnection(context::getTriggers);
+    // A direct client's job can write to the partition, and then run DDL on it.
+    boolean upgradesLock = !context.layout().sharesNamespace();
+    context
+        .locks()
+        .runTransaction(
+            new LockedTransaction(
+                partition.getLiveTable(),
+                "SHARE ROW EXCLUSIVE",
+                Durability.ASYNCHRONOUS,
+                connection -> {
+                  context
+                      .checkpoints()
+                      .advancePhase(
+                          connection, partition, PartitionPhase.PENDING, PartitionPhase.COPYING);
+                  context.checkpoints().lockStage(connection, Set.of(Checkpoints.Stage.BUILDING));
+                },
+                connection -> {
+                  if (upgradesLock) {
+                    triggers.createLog(connection, partition);
+                  }
+                },
+                connection -> {
+                  if (!upgradesLock) {
+                    triggers.createLog(connection, partition);
+                  }
+                  VerbatimSql.executeAll(
+                      connection, CaptureTriggers.buildTriggerStatements(partition));
+                  long blockCount =
+                      PartitionTables.readBlockCount(connection, partition.getLiveTable());
+                  context
+                      .checkpoints()
+                      .recordSize(
+                          connection, partition, blockCount, Math.round(blockCount * rowsPerBlock));
+                },
+                upgradesLock),
+            LockPolicy.WAIT);
+  }
+
+  private void copyRows(PartitionCheckpoint checkpoint) throws SQLException, InterruptedException {
+    if (checkpoint.attachStatements().isEmpty()) {
+      long tableBytes =
+          context
+              .connections()
+              .callWithConnection(
+                  connection ->
+                      Jdbc.queryOne(
+                          connection,
+                          "SELECT pg_table_size(?::regclass)",
+                          row -> row.getLong(1),
+                          partition.getLiveTable()));
+      if (tableBytes <= SMALL_PARTITION_BYTES
+          && checkpoint.rowCount() <= context.throttle().getRowBudget(MAX_SMALL_COPY_DELAY)) {
+        copySmallPartition(checkpoint);
+        return;
+      }
+      new ShadowIndexes(context, partition).detachPartition(PartitionPhase.COPYING);
+    }
+    replayer.openTail();
+    long streamedBlockCount = 0;
+    if (mayStream) {
+      mayStream = false;
+      streamedBlockCount =
+          new FrozenCopier(context, checkpoint, updateRate, copiedRowCount)
+              .streamBlocks(supportsShortSnapshots(checkpoint));
+      frozen = streamedBlockCount == checkpoint.blockCount();
+    }
+    // A rewound tail leaves the rows to the phase CATCHING_UP, when the indexes exist.
+    if (streamedBlockCount > 0 || !(requiresShortSnapshots(checkpoint) && replayer.rewindTail())) {
+      new ChunkCopier(context, checkpoint, copiedRowCount).copyChunks();
+    }
+    new StaleRowRemoval(context, partition, followsCorrection).removeStaleRows();
+  }
+
+  /** Selects the build mode at its first call, and stores it for all later phases and attempts. */
+  private boolean requiresShortSnapshots(PartitionCheckpoint checkpoint)
+      throws SQLException, InterruptedException {
+    Checkpoints checkpoints = context.checkpoints();
+    Optional<BuildMode> storedMode =
+        context
+            .connections()
+            .callWithConnection(connection -> checkpoints.findBuildMode(connection, partition));
+    if (storedMode.isPresent()) {
+      return storedMode.get() == BuildMode.INCREMENTAL;
+    }
+    BuildMode mode =
+        supportsShortSnapshots(checkpoint) && updateRate.isHigh()
+            ? BuildMode.INCREMENTAL
+            : BuildMode.BULK;
+    context
+        .connections()
+        .runInTransaction(
+            Durability.ASYNCHRONOUS,
+            connection -> checkpoints.recordBuildMode(connection, partition, mode));
+    return mode == BuildMode.INCREMENTAL;
+  }
+
+  private boolean supportsShortSnapshots(PartitionCheckpoint checkpoint)
+      throws SQLException, InterruptedException {
+    return checkpoint.rowCount() >= IncrementalBuild.MIN_ROW_COUNT
+        && context
+            .connections()
+            .callWithConnection(connection -> IncrementalBuild.supportsChange(connection, context));
+  }
+
+  private void copySmallPartition(PartitionCheckpoint checkpoint)
+      throws SQLException, InterruptedException {
+    String rows = "SELECT * FROM " + partition.getLiveTable();
+    List<String> statements =
+        new ArrayList<>(
+            ShadowIndexes.buildLocatorIndex(partition, context.mapping()).stream().toList());
+    statements.add("DELETE FROM " + partition.getLogTable());
+    statements.add(context.mapping().buildInsert(partition.getShadowTable(), rows));
+    statements.add(ShadowMaintenance.buildAnalyzeStatement(partition));
+    context.throttle().awaitRowBudget(checkpoint.rowCount());
+    requiresVacuum = true;
+    try {
+      context
+          .throttle()
+          .runTask(
+              1,
+              _ ->
+                  context
+                      .connections()
+                      .callInSnapshot(
+                          Durability.ASYNCHRONOUS,
+                          connection -> {
+                            ShadowGuard.lockPartition(connection, partition);
+                            context
+                                .checkpoints()
+                                .advancePhase(
+                                    connection,
+                                    partition,
+                                    PartitionPhase.COPYING,
+                                    PartitionPhase.READY);
+                            VerbatimSql.executeAll(connection, statements);
+                            return verifyAndRecord(connection, checkpoint, 1);
+                          }));
+    } catch (SQLException failure) {
+      throw new RejectedRowLocator(context, partition).addRowKey(failure, List.of(), rows);
+    }
+  }
+
+  private void catchUpAndVerify(PartitionCheckpoint checkpoint)
+      throws SQLException, InterruptedException {
+    IncrementalBuild incremental = new IncrementalBuild(context, checkpoint, replayer);
+    boolean verifiesRanges = requiresShortSnapshots(checkpoint);
+    if (verifiesRanges || incremental.hasUncopiedBlocks()) {
+      phase = PartitionPhase.COPYING;
+      incremental.copyBlocks(copiedRowCount);
+      phase = PartitionPhase.CATCHING_UP;
+      replayer.catchUp();
+      incremental.vacuumShadow();
+    }
+    if (verifiesRanges) {
+      phase = PartitionPhase.VERIFYING;
+      incremental.verifyRanges();
+      return;
+    }
+    verified =
+        context
+            .throttle()
+            .runTask(
+                context.throttle().getMaxWorkerCount(),
+                workerCount -> {
+                  replayer.catchUp();
+                  phase = PartitionPhase.VERIFYING;
+                  return replayAndVerify(checkpoint, workerCount);
+                });
+    replayer.catchUp();
+  }
+
+  /** Returns false, and does nothing, if a bulk write has committed since the last round. */
+  private boolean replayAndVerify(PartitionCheckpoint checkpoint, int workerCount)
+      throws SQLException, InterruptedException {
+    try {
+      return context
+          .connections()
+          .callInSnapshot(
+              Durability.REPLICATED,
+              connection -> {
+                ShadowGuard.lockPartition(connection, partition);
+                if (replayer.measureWeight(connection) > MAX_VERIFICATION_WEIGHT) {
+                  return false;
+                }
+                context
+                    .checkpoints()
+                    .advancePhase(
+                        connection, partition, PartitionPhase.CATCHING_UP, PartitionPhase.READY);
+                replayer.replayAll(connection);
+                verifyAndRecord(connection, checkpoint, workerCount);
+                return true;
+              });
+    } catch (SQLException failure) {
+      throw replayer.addRowKey(failure);
+    }
+  }
+
+  private long verifyAndRecord(
+      Connection connection, PartitionCheckpoint checkpoint, int workerCount) throws SQLException {
+    long rowCount =
+        PartitionVerifier.verifyPartition(connection, partition, context.mapping(), workerCount);
+    context.checkpoints().recordSize(connection, partition, checkpoint.blockCount(), rowCount);
+    new ShadowGuard(context.layout()).guardPartitions(connection, List.of(partition));
+    return rowCount;
+  }
+
+  private double sampleRowsPerBlock(Connection connection) throws SQLException {
+    long blockCount = PartitionTables.readBlockCount(connection, partition.getLiveTable());
+    if (blockCount == 0) {
+      return 0;
+    }
+    double sampleBlockCount = (double) Math.min(blockCount, SAMPLE_BLOCK_COUNT);
+    return VerbatimSql.queryOne(
+        connection,
+        "SELECT count(*) FROM %s TABLESAMPLE SYSTEM (%s)"
+            .formatted(partition.getLiveTable(), 100 * sampleBlockCount / blockCount),
+        row -> row.getLong(1) / sampleBlockCount);
+  }
+}

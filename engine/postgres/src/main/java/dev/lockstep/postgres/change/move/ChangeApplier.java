@@ -1,0 +1,169 @@
+package dev.lockstep.postgres.change.move;
+
+import static dev.lockstep.core.Sql.joinIdentifiers;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.build.copy.BinaryCopy;
+import dev.lockstep.postgres.change.build.replay.ReplayStatements;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Applies the rows of {@link SourcePartition#buildChangeQuery} to an incoming partition. Doing so
+ * twice is harmless.
+ */
+record ChangeApplier(ChangeConnections connections, String table, MoveTemplate template) {
+  private static final int BATCH_BYTES = 128 << 10;
+  private static final int STAGED_BATCH_BYTES = 48 << 10;
+  private static final int MAX_QUEUED_BATCH_BYTES = 1 << 20;
+  private static final int WORKER_COUNT = 6;
+  private static final Batch END_OF_STREAM = new Batch(new byte[0], 0, false);
+  private static final String STAGING_TABLE = "pg_temp.lockstep_staged_rows";
+
+  @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
+  private record Batch(byte[] file, int rowCount, boolean staged) {}
+
+  /** Runs after each batch, on the thread that has applied it. */
+  @FunctionalInterface
+  interface BatchListener {
+    void handleBatch(int rowCount) throws SQLException, InterruptedException;
+  }
+
+  /**
+   * Applies two queries in small parallel transactions, and returns their row count.
+   *
+   * @param newRowQuery returns plain rows whose keys the partition lacks, which need no staging
+   */
+  long applyInBatches(
+      Connection source, String newRowQuery, String changeQuery, BatchListener listener)
+      throws SQLException, InterruptedException {
+    BlockingQueue<Batch> batches = new ArrayBlockingQueue<>(WORKER_COUNT);
+    AtomicLong rowCount = new AtomicLong();
+    ParallelTasks.runTasks(
+        1 + WORKER_COUNT,
+        index -> {
+          if (index == 0) {
+            rowCount.addAndGet(
+                BinaryCopy.exportBatches(
+                    source,
+                    newRowQuery,
+                    BATCH_BYTES,
+                    (file, count) ->
+                        submitBatch(batches, new Batch(file, count, false), listener)));
+            rowCount.addAndGet(
+                BinaryCopy.exportBatches(
+                    source,
+                    changeQuery,
+                    STAGED_BATCH_BYTES,
+                    (file, count) -> submitBatch(batches, new Batch(file, count, true), listener)));
+          } else {
+            for (Batch batch = batches.take(); batch.file().length > 0; batch = batches.take()) {
+              applyBatch(batch, listener);
+            }
+          }
+          batches.put(END_OF_STREAM);
+        });
+    return rowCount.get();
+  }
+
+  /** The queue and the workers would multiply the memory of wide rows. */
+  private void submitBatch(BlockingQueue<Batch> batches, Batch batch, BatchListener listener)
+      throws SQLException, InterruptedException {
+    if (batch.file().length > MAX_QUEUED_BATCH_BYTES) {
+      applyBatch(batch, listener);
+    } else {
+      batches.put(batch);
+    }
+  }
+
+  /**
+   * Applies the rows in one transaction, and returns their number. Without {@code inserts}, it only
+   * deletes the logged keys.
+   */
+  long applyAtomically(Connection source, String query, boolean inserts)
+      throws SQLException, InterruptedException {
+    return connections.callInTransaction(
+        Durability.LOCAL,
+        connection -> {
+          // A batch that was interrupted during its commit can still take effect.
+          Jdbc.execute(connection, "LOCK TABLE " + table + " IN SHARE ROW EXCLUSIVE MODE");
+          long rowCount;
+          try (BinaryCopy copy = startStaging(connection)) {
+            rowCount =
+                BinaryCopy.exportBatches(
+                    source, query, BATCH_BYTES, (file, _) -> copy.importRows(file));
+            copy.finishImport();
+          }
+          Jdbc.execute(
+              connection,
+              buildDelete() + (inserts ? ReplayStatements.USE_INDEX_LOOKUPS + buildInsert() : ""));
+          return rowCount;
+        });
+  }
+
+  private void applyBatch(Batch batch, BatchListener listener)
+      throws SQLException, InterruptedException {
+    connections.runInTransaction(
+        Durability.LOCAL,
+        connection -> {
+          // After a checkpoint most rows log a page image, for which the bulk work's zstd is too
+          // slow.
+          Jdbc.execute(connection, "SET LOCAL wal_compression TO DEFAULT");
+          try (BinaryCopy copy =
+              batch.staged() ? startStaging(connection) : startCopy(connection, false)) {
+            copy.importRows(batch.file());
+            copy.finishImport();
+          }
+          if (batch.staged()) {
+            Jdbc.execute(
+                connection, ReplayStatements.USE_INDEX_LOOKUPS + buildDelete() + buildInsert());
+          }
+        });
+    listener.handleBatch(batch.rowCount());
+  }
+
+  /** Starts a COPY of plain rows into the partition. */
+  BinaryCopy startCopy(Connection connection, boolean freeze) throws SQLException {
+    return new BinaryCopy(
+        connection, table + " (" + joinIdentifiers(template.row().columns()) + ")", freeze);
+  }
+
+  private BinaryCopy startStaging(Connection connection) throws SQLException {
+    Jdbc.execute(
+        connection,
+        """
+        CREATE TEMP TABLE IF NOT EXISTS %s ON COMMIT DELETE ROWS
+        AS SELECT true AS lockstep_logged, true AS lockstep_exists, %s FROM %s WITH NO DATA
+        """
+            .formatted(STAGING_TABLE, joinIdentifiers(template.row().columns()), table));
+    return new BinaryCopy(connection, STAGING_TABLE, false);
+  }
+
+  private String buildDelete() {
+    return "DELETE FROM %s stored USING %s staged WHERE staged.lockstep_logged AND %s;"
+        .formatted(table, STAGING_TABLE, buildKeyMatch());
+  }
+
+  private String buildInsert() {
+    return """
+    INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s staged
+    WHERE lockstep_exists AND NOT EXISTS (SELECT FROM %1$s stored WHERE %4$s OFFSET 0)
+    """
+        .formatted(
+            table, joinIdentifiers(template.row().columns()), STAGING_TABLE, buildKeyMatch());
+  }
+
+  private String buildKeyMatch() {
+    return template.targetKey().stream()
+        .map(name -> "stored.%1$s = staged.%1$s".formatted(quoteIdentifier(name)))
+        .collect(joining(" AND "));
+  }
+}

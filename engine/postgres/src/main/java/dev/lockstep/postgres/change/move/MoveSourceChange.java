@@ -1,0 +1,245 @@
+package dev.lockstep.postgres.change.move;
+
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.BuildProgress;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.LockPolicy;
+import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.SwapGate;
+import dev.lockstep.postgres.change.TableIndexes;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.build.context.BuildFailures;
+import dev.lockstep.postgres.change.capture.CaptureTriggers;
+import dev.lockstep.postgres.change.capture.OutgoingPartitions;
+import dev.lockstep.postgres.change.capture.Watermark;
+import dev.lockstep.postgres.change.checkpoint.PartitionTables;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Captures the writes to the partitions that move to other shards, for their targets. The local
+ * change omits them, and its swap retires them.
+ */
+public final class MoveSourceChange implements ChangeExecution {
+
+  /** Leaves half of the handoff's time to the drain, even if a reader has just begun. */
+  private static final LockPolicy READER_POLICY =
+      new LockPolicy(
+          Duration.ZERO,
+          Duration.ofMillis(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS / 2),
+          Duration.ZERO,
+          Duration.ZERO);
+
+  /**
+   * Each new trigger blocks all batches and invalidates their plans, so writers recover before the
+   * next.
+   */
+  private static final int CAPTURE_DELAY_RATIO = 10;
+
+  private static final Duration MAX_CAPTURE_DELAY = Duration.ofMillis(400);
+
+  private final ChangeExecution local;
+  private final ChangeConnections connections;
+  private final WriterLocks locks;
+  private final Intent intent;
+  private final TableLayout layout;
+  private final OutgoingPartitions outgoing;
+  private final DirectWriteFence fence;
+  private final BuildFailures failures;
+  private final AtomicBoolean started = new AtomicBoolean();
+  private final Thread captureThread;
+
+  public MoveSourceChange(
+      ChangeExecution local, Intent intent, TableLayout layout, ChangeConnections connections) {
+    this.connections = connections;
+    this.locks = new WriterLocks(connections);
+    this.local = local;
+    this.intent = intent;
+    this.layout = layout;
+    this.outgoing = new OutgoingPartitions(intent, layout);
+    this.fence = new DirectWriteFence(layout);
+    this.failures = new BuildFailures(intent);
+    this.captureThread =
+        Thread.ofVirtual()
+            .name("capture-" + layout.workNamespace())
+            .unstarted(() -> failures.runWithRetries(this::capturePartitions));
+  }
+
+  /**
+   * Closes {@code gate} and the {@link DirectWriteFence}, and returns once every write transaction
+   * has ended.
+   */
+  public void stopWriters(SwapGate gate) throws SQLException, InterruptedException {
+    locks.runTransaction(
+        new WriterLocks.LockedTransaction(
+            layout.getLiveTable(),
+            local instanceof PlacementChange placement ? placement.getLockMode() : "SHARE",
+            Durability.ASYNCHRONOUS,
+            _ -> {},
+            this::checkCapture,
+            fence::refuseWrites),
+        local instanceof PlacementChange ? READER_POLICY : LockPolicy.terminateAfter(Duration.ZERO),
+        gate);
+  }
+
+  /** Identifies this run of the server, from which the targets must drain. */
+  public String readServerRun() throws SQLException, InterruptedException {
+    return connections.callWithConnection(
+        connection ->
+            Jdbc.queryOne(
+                connection, "SELECT " + SourcePartition.SERVER_RUN, row -> row.getString(1)));
+  }
+
+  private void checkCapture(Connection connection) throws SQLException {
+    List<String> modified = CaptureTriggers.findModifiedCaptures(connection, layout);
+    if (!modified.isEmpty()) {
+      throw failures.recordIfPermanent(
+          SqlFailures.createRefusal(
+              "a session outside Lockstep modified the triggers of: "
+                  + String.join(", ", modified)));
+    }
+  }
+
+  private void checkMovable(Connection connection) throws SQLException {
+    try {
+      MoveTemplate.checkMovable(connection, layout, intent.plan(), outgoing.readMoves(connection));
+    } catch (SQLException failure) {
+      throw failures.recordIfPermanent(failure);
+    }
+  }
+
+  @Override
+  public void begin(TransactionHook hook) throws SQLException, InterruptedException {
+    local.begin(hook.andThen(this::checkMovable));
+  }
+
+  @Override
+  public void startBuild() {
+    local.startBuild();
+    if (!started.getAndSet(true)) {
+      captureThread.start();
+    }
+  }
+
+  private void capturePartitions() throws SQLException, InterruptedException {
+    CaptureTriggers triggers =
+        new CaptureTriggers(
+            connections.callWithConnection(
+                connection -> TableIndexes.readKeyColumns(connection, layout.getLiveTable())));
+    try {
+      for (PartitionTables partition :
+          connections.callWithConnection(outgoing::readTables).reversed()) {
+        long startNanos = System.nanoTime();
+        startCapture(triggers, partition);
+        long delayNanos = (System.nanoTime() - startNanos) * CAPTURE_DELAY_RATIO;
+        Thread.sleep(Duration.ofNanos(Math.min(delayNanos, MAX_CAPTURE_DELAY.toNanos())));
+      }
+    } catch (SQLException failure) {
+      throw SqlState.UNDEFINED_TABLE.equals(failure.getSQLState())
+          ? new SQLException(
+              "a moving partition was dropped", SqlState.SERIALIZATION_FAILURE, failure)
+          : failure;
+    }
+  }
+
+  /** No insert is logged until the target raises the watermark. */
+  private void startCapture(CaptureTriggers triggers, PartitionTables partition)
+      throws SQLException, InterruptedException {
+    Watermark watermark = new Watermark(partition);
+    if (!connections.callWithConnection(watermark::hasSequence)) {
+      locks.runTransaction(
+          new WriterLocks.LockedTransaction(
+              partition.getLiveTable(),
+              "SHARE ROW EXCLUSIVE",
+              Durability.ASYNCHRONOUS,
+              _ -> {},
+              connection -> {
+                triggers.createLog(connection, partition);
+                watermark.setBlock(connection, 0);
+              },
+              connection -> {
+                VerbatimSql.executeAll(
+                    connection, CaptureTriggers.buildTriggerStatements(partition));
+                fence.createTrigger(connection, partition);
+              }),
+          LockPolicy.WAIT);
+    }
+  }
+
+  @Override
+  public BuildProgress getProgress() {
+    BuildProgress.Failure failure = failures.getPermanentFailure();
+    return failure == null
+        ? local.getProgress()
+        : new BuildProgress(false, failure, null, Map.of());
+  }
+
+  @Override
+  public void setControls(ChangeControls controls) {
+    local.setControls(controls);
+  }
+
+  @Override
+  public void prepare(TransactionHook hook) throws SQLException, InterruptedException {
+    local.prepare(hook.andThen(this::checkMovable).andThen(this::checkCapture));
+  }
+
+  @Override
+  public void withdrawVote(TransactionHook hook) throws SQLException, InterruptedException {
+    local.withdrawVote(hook.andThen(fence::allowWrites));
+  }
+
+  @Override
+  public void swap(TransactionHook hook, SwapGate gate) throws SQLException, InterruptedException {
+    stopCapture();
+    local.swap(hook.andBeforeCommit(outgoing::deleteRecords), gate);
+  }
+
+  @Override
+  public void abort(TransactionHook hook) throws SQLException, InterruptedException {
+    local.abort(hook.andThen(_ -> stopCapture()));
+  }
+
+  @Override
+  public void addPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    local.addPartition(partitionName, hook);
+  }
+
+  @Override
+  public void dropPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    local.dropPartition(partitionName, hook);
+  }
+
+  @Override
+  public void cleanUp() throws SQLException, InterruptedException {
+    local.cleanUp();
+  }
+
+  @Override
+  public void close() {
+    stopCapture();
+    local.close();
+  }
+
+  private void stopCapture() {
+    if (started.getAndSet(true)) {
+      ParallelTasks.stopThreads(List.of(captureThread));
+    }
+  }
+}
