@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * Traffic that other hosts send. Each load host has a row in an unpartitioned table, through which
@@ -17,6 +18,7 @@ import java.util.List;
 public final class LoadHosts implements Traffic {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration DATA_LOAD_TIMEOUT = Duration.ofHours(12);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -34,10 +36,12 @@ public final class LoadHosts implements Traffic {
       Jdbc.execute(
           connection,
           formatSql(
-              "CREATE TABLE %s (host_index int PRIMARY KEY, stopped boolean NOT NULL, record"
-                  + " bytea)",
+              "CREATE TABLE %s (host_index int PRIMARY KEY, process_id uuid NOT NULL UNIQUE,"
+                  + " stopped boolean NOT NULL, record bytea)",
               table));
-      waitForHosts(connection, "host_index", START_TIMEOUT, "start");
+    }
+    try (var control = new ControlConnection(gateway, RETRY_TIMEOUT)) {
+      waitForHosts(control, "host_index", START_TIMEOUT, "start");
     }
   }
 
@@ -49,16 +53,11 @@ public final class LoadHosts implements Traffic {
       ClusterConnection cluster, EventTable table, LoadGenerator.Settings settings, LoadShare share)
       throws SQLException, InterruptedException {
     int gatewayIndex = share.hostIndex() % cluster.getOperatorEndpoints().size();
-    try (Connection connection =
-        cluster.getOperatorEndpoints().get(gatewayIndex).openConnection()) {
+    try (var control =
+        new ControlConnection(cluster.getOperatorEndpoints().get(gatewayIndex), RETRY_TIMEOUT)) {
+      String existsQuery = formatSql("SELECT to_regclass('%s') IS NOT NULL", table);
       if (!Polling.waitUntil(
-          DATA_LOAD_TIMEOUT,
-          POLL_INTERVAL,
-          () ->
-              Jdbc.queryOne(
-                  connection,
-                  formatSql("SELECT to_regclass('%s') IS NOT NULL", table),
-                  row -> row.getBoolean(1)))) {
+          DATA_LOAD_TIMEOUT, POLL_INTERVAL, () -> queryBoolean(control, existsQuery))) {
         throw new IllegalStateException(
             "table " + table.name() + " was not loaded within " + DATA_LOAD_TIMEOUT);
       }
@@ -69,17 +68,19 @@ public final class LoadHosts implements Traffic {
               share,
               List.of(cluster.getApplicationEndpoints().get(gatewayIndex)),
               cluster)) {
-        Jdbc.update(
-            connection, formatSql("INSERT INTO %s VALUES (?, false)", table), share.hostIndex());
-        while (!Jdbc.queryOne(
-            connection,
-            formatSql("SELECT stopped FROM %s WHERE host_index = ?", table),
-            row -> row.getBoolean(1),
-            share.hostIndex())) {
+        // A repeated insert has no effect, but another process with the same index gets 23505.
+        executeUpdate(
+            control,
+            formatSql(
+                "INSERT INTO %s VALUES (?, ?, false) ON CONFLICT (process_id) DO NOTHING", table),
+            share.hostIndex(),
+            UUID.randomUUID());
+        String stoppedQuery = formatSql("SELECT stopped FROM %s WHERE host_index = ?", table);
+        while (!queryBoolean(control, stoppedQuery, share.hostIndex())) {
           Thread.sleep(POLL_INTERVAL);
         }
-        Jdbc.update(
-            connection,
+        executeUpdate(
+            control,
             formatSql("UPDATE %s SET record = ? WHERE host_index = ?", table),
             Json.toBytes(traffic.stopTraffic().exportRecord()),
             share.hostIndex());
@@ -89,29 +90,39 @@ public final class LoadHosts implements Traffic {
 
   @Override
   public TrafficRecord stopTraffic() throws SQLException, InterruptedException {
-    try (Connection connection = gateway.openConnection()) {
-      Jdbc.execute(connection, formatSql("UPDATE %s SET stopped = true", table));
-      waitForHosts(connection, "record", STOP_TIMEOUT, "report");
+    try (var control = new ControlConnection(gateway, RETRY_TIMEOUT)) {
+      executeUpdate(control, formatSql("UPDATE %s SET stopped = true", table));
+      waitForHosts(control, "record", STOP_TIMEOUT, "report");
+      String query = formatSql("SELECT record FROM %s", table);
       TrafficRecord total = new TrafficRecord(table, LoadShare.ALL);
       for (byte[] json :
-          Jdbc.queryList(
-              connection, formatSql("SELECT record FROM %s", table), row -> row.getBytes(1))) {
+          control.executeWithRetry(
+              connection -> Jdbc.queryList(connection, query, row -> row.getBytes(1)))) {
         total.addRecord(Json.fromBytes(json, TrafficRecord.Export.class));
       }
       return total;
     }
   }
 
-  private void waitForHosts(Connection connection, String column, Duration timeout, String action)
+  private void waitForHosts(
+      ControlConnection control, String column, Duration timeout, String action)
       throws SQLException, InterruptedException {
-    String query = formatSql("SELECT count(" + column + ") FROM %s", table);
-    if (!Polling.waitUntil(
-        timeout,
-        POLL_INTERVAL,
-        () -> Jdbc.queryOne(connection, query, row -> row.getInt(1)) == hostCount)) {
+    String query = formatSql("SELECT count(" + column + ") = ? FROM %s", table);
+    if (!Polling.waitUntil(timeout, POLL_INTERVAL, () -> queryBoolean(control, query, hostCount))) {
       throw new IllegalStateException(
           "not all of the %d load hosts did %s within %s".formatted(hostCount, action, timeout));
     }
+  }
+
+  private static boolean queryBoolean(ControlConnection control, String sql, Object... parameters)
+      throws SQLException, InterruptedException {
+    return control.executeWithRetry(
+        connection -> Jdbc.queryOne(connection, sql, row -> row.getBoolean(1), parameters));
+  }
+
+  private static void executeUpdate(ControlConnection control, String sql, Object... parameters)
+      throws SQLException, InterruptedException {
+    control.executeWithRetry(connection -> Jdbc.update(connection, sql, parameters));
   }
 
   private static String formatSql(String template, EventTable table) {
@@ -121,8 +132,11 @@ public final class LoadHosts implements Traffic {
   /** Drops the table of the load hosts, which ends any that is still running. */
   @Override
   public void close() throws SQLException {
-    try (Connection connection = gateway.openConnection()) {
-      Jdbc.execute(connection, formatSql("DROP TABLE %s", table));
+    try (var control = new ControlConnection(gateway, RETRY_TIMEOUT)) {
+      executeUpdate(control, formatSql("DROP TABLE IF EXISTS %s", table));
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new SQLException(formatSql("table %s was not dropped", table), interruption);
     }
   }
 }
