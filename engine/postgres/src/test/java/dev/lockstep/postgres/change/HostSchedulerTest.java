@@ -1,7 +1,6 @@
 package dev.lockstep.postgres.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.LatencyBudget;
@@ -34,17 +33,98 @@ class HostSchedulerTest {
   }
 
   @Test
-  void grantFallsUnderHighLatencyWithoutStoppingAndRecovers() {
+  void levelSettlesWhereTheWorkStopsDelayingWritesAndRecovers() {
     Demand demand = createDemand(new LatencyBudget(10_000, true, 10_000));
-    host.requestGrant(demand, true);
-    BulkGrant grant = runIntervals(demand, 100, () -> recordMixedWrites(980, 20));
+    double levelSum = 0;
+    int slowCount = 0;
+    BulkGrant grant = host.requestGrant(demand, true);
+    for (int index = 0; index < 3000; index++) {
+      int intervalSlowCount = grant.level() > 4 ? 20 : 0;
+      slowCount += intervalSlowCount;
+      levelSum += Math.min(12, grant.level());
+      grant = runIntervals(demand, 1, () -> recordMixedWrites(1000, intervalSlowCount));
+    }
+    assertThat(slowCount).isLessThan(3000 * 1000 / 100);
+    assertThat(levelSum / 3000).isBetween(2.5, 4.5);
+    assertThat(runIntervals(demand, 100, 3)).isEqualTo(BulkGrant.UNLIMITED);
+  }
+
+  @Test
+  void slowWritesWithAnotherCauseCostOneTrial() {
+    int limitedCount = 0;
+    for (int index = 0; index < 1000; index++) {
+      BulkGrant grant = runIntervals(DEFAULT_DEMAND, 1, () -> recordMixedWrites(90, 10));
+      limitedCount += grant.equals(BulkGrant.UNLIMITED) ? 0 : 1;
+    }
+    assertThat(limitedCount).isEqualTo(20);
+  }
+
+  @Test
+  void backgroundExpiresWithItsCause() {
+    assertThat(runIntervals(DEFAULT_DEMAND, 100, () -> recordMixedWrites(90, 10)))
+        .isEqualTo(BulkGrant.UNLIMITED);
+    runIntervals(DEFAULT_DEMAND, 600, 3);
+    assertThat(runIntervals(DEFAULT_DEMAND, 10, () -> recordMixedWrites(90, 10)))
+        .isEqualTo(MINIMAL_GRANT);
+  }
+
+  @Test
+  void trialWaitsForTheTasksOfTheEarlierLevel() {
+    int workerCount = host.tryAcquireWorkers(8, 1, 8, 1, true);
+    assertThat(runIntervals(DEFAULT_DEMAND, 100, 90)).isEqualTo(MINIMAL_GRANT);
+    host.releaseWorkers(workerCount);
+    assertThat(runIntervals(DEFAULT_DEMAND, 20, 90)).isEqualTo(BulkGrant.UNLIMITED);
+  }
+
+  @Test
+  void backlogHoldsTheMinimumWithoutStoppingTheWork() {
+    BulkGrant grant = runIntervals(DEFAULT_DEMAND, 700, 300);
     assertThat(grant.computeWorkerCount(8)).isEqualTo(1);
     assertThat(grant.computeStreamCount(8)).isEqualTo(1);
     assertThat(grant.computeIdleNanos(1000)).isEqualTo(1000);
     assertThat(grant.computeCopyNanos(1 << 20)).isEqualTo(100_000_000);
-    grant = runIntervals(demand, 500, () -> recordMixedWrites(998, 2));
-    assertThat(grant.computeWorkerCount(8)).isEqualTo(8);
-    assertThat(grant.computeCopyNanos(1 << 20)).isZero();
+  }
+
+  @Test
+  void grantStaysAboveTheMinimumRate() {
+    Demand demand = new Demand("change", ChangeControls.DEFAULT, 50 << 20, false);
+    assertThat(runIntervals(demand, 200, 300).computeCopyNanos(1 << 20)).isEqualTo(20_000_000);
+  }
+
+  @Test
+  void onlyOverloadSlowsAChangeThatHasARateLimit() {
+    Demand demand = createDemand(new ChangeControls(false, 1000, false));
+    assertThat(runIntervals(demand, 10, 200)).isEqualTo(BulkGrant.UNLIMITED);
+    assertThat(runIntervals(demand, 1, 900)).isEqualTo(MINIMAL_GRANT);
+  }
+
+  @Test
+  void quietHostIgnoresShortStallsButNotAPersistentOne() {
+    Demand demand = createDemand(new LatencyBudget(50_000, false, 15_000));
+    for (int index = 0; index < 10; index++) {
+      assertThat(runIntervals(demand, 15, () -> recordWrites(monitor, 10, 400)))
+          .isEqualTo(BulkGrant.UNLIMITED);
+      assertThat(runIntervals(demand, 15, () -> recordWrites(monitor, 10, 3)))
+          .isEqualTo(BulkGrant.UNLIMITED);
+    }
+    assertThat(runIntervals(demand, 30, () -> recordWrites(monitor, 1, 400)))
+        .isEqualTo(MINIMAL_GRANT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 8", "true, 1"})
+  void onlyAnExplicitLimitSlowsAChangeForAFewSlowWrites(boolean explicit, int expectedWorkerCount) {
+    IntStream.range(1, 4).forEach(shardId -> host.addMonitor(shardId, new WriteLatencyMonitor()));
+    Demand demand = createDemand(new LatencyBudget(10_000, explicit, 12));
+    BulkGrant grant = runIntervals(demand, 31, () -> recordMixedWrites(4, 1));
+    assertThat(grant.computeWorkerCount(8)).isEqualTo(expectedWorkerCount);
+  }
+
+  @Test
+  void burstOnABusyHostStartsATrialAtOnceAndHalvesTheLevel() {
+    assertThat(runIntervals(DEFAULT_DEMAND, 30, 3)).isEqualTo(BulkGrant.UNLIMITED);
+    assertThat(runIntervals(DEFAULT_DEMAND, 1, 300)).isEqualTo(MINIMAL_GRANT);
+    assertThat(runIntervals(DEFAULT_DEMAND, 10, 3).level()).isEqualTo(6);
   }
 
   @Test
@@ -60,32 +140,6 @@ class HostSchedulerTest {
     assertThat(host.tryAcquireWorkers(2, 1, 8, 1, true)).isEqualTo(1);
     host.addReplayWorkers(-2);
     assertThat(host.tryAcquireWorkers(2, 1, 8, 1, false)).isEqualTo(1);
-  }
-
-  @Test
-  void grantStaysAboveTheMinimumRate() {
-    Demand demand = new Demand("change", ChangeControls.DEFAULT, 50 << 20, false);
-    assertThat(runIntervals(demand, 200, 90).computeCopyNanos(1 << 20)).isEqualTo(20_000_000);
-  }
-
-  @Test
-  void baselineIsMeasuredAgainWhenTheTrafficAloneIsSlow() {
-    assertThat(runIntervals(new Demand("change", ChangeControls.DEFAULT, 0, true), 200, 30))
-        .isEqualTo(BulkGrant.SUSPENDED);
-    assertThat(runIntervals(DEFAULT_DEMAND, 500, 30)).isEqualTo(BulkGrant.UNLIMITED);
-  }
-
-  @Test
-  void aBacklogDoesNotBecomeTheBaseline() {
-    assertThat(runIntervals(DEFAULT_DEMAND, 700, 150).computeWorkerCount(8)).isEqualTo(1);
-    assertThat(runIntervals(DEFAULT_DEMAND, 700, 110).computeWorkerCount(8)).isEqualTo(1);
-  }
-
-  @Test
-  void onlyOverloadSlowsAChangeThatHasARateLimit() {
-    Demand demand = createDemand(new ChangeControls(false, 1000, false));
-    assertThat(runIntervals(demand, 60, 50)).isEqualTo(BulkGrant.UNLIMITED);
-    assertFallFromMaximum(demand, () -> recordWrites(monitor, 100, 900));
   }
 
   @ParameterizedTest
@@ -108,7 +162,7 @@ class HostSchedulerTest {
     BulkGrant grant =
         runIntervals(
             demand,
-            31,
+            15,
             () -> {
               recordWrites(monitor, 100, ownMillis);
               recordWrites(neighbor, 100, neighborMillis);
@@ -120,7 +174,7 @@ class HostSchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 8", "50000, 1"})
+  @CsvSource({"0, 8", "500000, 4"})
   void initialGrantDependsOnTheHostsShareOfTheWrites(int writeCount, int expectedWorkerCount) {
     recordWrites(monitor, writeCount, 3);
     BulkGrant grant =
@@ -129,32 +183,8 @@ class HostSchedulerTest {
   }
 
   @Test
-  void quietHostToleratesSlowWritesButNoStalls() {
-    Demand demand = createDemand(new LatencyBudget(10_000, false, 15_000));
-    assertThat(runIntervals(demand, 30, () -> recordWrites(monitor, 1, 50)))
-        .isEqualTo(BulkGrant.UNLIMITED);
-    assertFallFromMaximum(demand, () -> recordWrites(monitor, 1, 200));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, 8", "true, 1"})
-  void onlyAnExplicitLimitSlowsAChangeForAFewSlowWrites(boolean explicit, int expectedWorkerCount) {
-    IntStream.range(1, 4).forEach(shardId -> host.addMonitor(shardId, new WriteLatencyMonitor()));
-    Demand demand = createDemand(new LatencyBudget(10_000, explicit, 12));
-    BulkGrant grant = runIntervals(demand, 100, () -> recordMixedWrites(4, 1));
-    assertThat(grant.computeWorkerCount(8)).isEqualTo(expectedWorkerCount);
-  }
-
-  @Test
-  void shortStallHalvesTheLevelAtOnceButDoesNotMinimizeIt() {
-    assertThat(runIntervals(DEFAULT_DEMAND, 30, 3)).isEqualTo(BulkGrant.UNLIMITED);
-    assertThat(runIntervals(DEFAULT_DEMAND, 2, 300).computeWorkerCount(8)).isEqualTo(6);
-    assertThat(runIntervals(DEFAULT_DEMAND, 8, 300).computeWorkerCount(8)).isEqualTo(4);
-  }
-
-  @Test
   void laterChangeDoesNotInheritTheGrant() {
-    assertThat(runIntervals(DEFAULT_DEMAND, 55, 90)).isEqualTo(MINIMAL_GRANT);
+    assertThat(runIntervals(DEFAULT_DEMAND, 55, 300)).isEqualTo(MINIMAL_GRANT);
     clockNanos.addAndGet(Duration.ofSeconds(10).toNanos());
     assertThat(
             host.requestGrant(new Demand("later", ChangeControls.DEFAULT, 0, false), true).level())
@@ -178,14 +208,6 @@ class HostSchedulerTest {
     assertThat(host.tryAcquireWorkers(32, 1, 32, 1, true)).isEqualTo(5);
     assertThat(host.tryAcquireWorkers(32, 1, 32, 1, false)).isEqualTo(5);
     assertThat(host.tryAcquireWorkers(32, 1, 32, 1, false)).isEqualTo(1);
-  }
-
-  /** The level of 12 halves within two intervals, and then every 15 intervals. */
-  private void assertFallFromMaximum(Demand demand, Runnable recordIntervalWrites) {
-    assertThat(runIntervals(demand, 2, recordIntervalWrites).level()).isLessThanOrEqualTo(6);
-    assertThat(runIntervals(demand, 14, recordIntervalWrites).level()).isCloseTo(3, within(0.01));
-    assertThat(runIntervals(demand, 15, recordIntervalWrites).level()).isCloseTo(1.5, within(0.01));
-    assertThat(runIntervals(demand, 24, recordIntervalWrites)).isEqualTo(MINIMAL_GRANT);
   }
 
   private static Demand createDemand(LatencyBudget budget) {
@@ -212,7 +234,7 @@ class HostSchedulerTest {
 
   private void recordMixedWrites(int fastCount, int slowCount) {
     recordWrites(monitor, fastCount, 3);
-    recordWrites(monitor, slowCount, 30);
+    recordWrites(monitor, slowCount, 60);
   }
 
   private static void recordWrites(WriteLatencyMonitor target, int writeCount, int latencyMillis) {

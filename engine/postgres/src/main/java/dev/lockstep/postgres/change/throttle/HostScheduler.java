@@ -102,7 +102,7 @@ public final class HostScheduler {
         !requesters.containsKey(demand.requesterId()) && listActiveRequesters().isEmpty();
     requesters.put(demand.requesterId(), new Requester(demand, local, nowNanos));
     if (controller == null || isFirst) {
-      controller = new LatencyController(monitors, maxWorkerCount, shardCount, demand.controls());
+      controller = new LatencyController(monitors, maxWorkerCount, shardCount);
       lastSampleNanos = nowNanos;
       localChangeCount = 1;
     }
@@ -126,7 +126,7 @@ public final class HostScheduler {
             .map(Demand::controls)
             .min(Comparator.comparingLong(current::getLimitMicros))
             .orElseThrow(),
-        demands.stream().anyMatch(Demand::hasRunningTask));
+        busyWorkerCount > current.getGrant().computeWorkerCount(maxWorkerCount) * localChangeCount);
   }
 
   private List<Requester> listActiveRequesters() {

@@ -6,176 +6,138 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Feeds the write latency of one host's primaries into a {@link WorkerAllowance}, and maintains the
- * baseline against which a write counts as slow. Not thread-safe.
+ * Keeps the slow writes that bulk work causes on one host within the host's share of the table's
+ * budget. Not thread-safe.
  *
- * <p>Traffic varies during a change of several hours. If the allowance stays minimal, bulk work is
- * suspended briefly and the baseline is measured again.
+ * <p>Each decrease follows a trial at the minimum level. Slow writes that persist in the trial have
+ * another cause: they become the background, which is not charged, and the level is restored.
  */
 public final class LatencyController {
   public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
-  /** Even the least bulk work raises p99 above 10 ms, so a lower default only prolongs a change. */
-  private static final long MIN_LIMIT_MICROS = 16_000;
+  private static final Duration WINDOW = Duration.ofSeconds(1);
 
-  private static final long DEFAULT_BASELINE_MICROS = 10_000;
+  /** Any bulk work raises p99 towards this value, so a lower default only prolongs a change. */
+  private static final long MIN_LIMIT_MICROS = 32_000;
 
-  /** Under an operator's rate limit, only overload slows the change further. */
+  /** A host on which most writes take longer has a backlog, which bulk work would prolong. */
   private static final long OVERLOAD_LIMIT_MICROS = 250_000;
 
-  /** A higher latency without bulk work is a backlog, which more bulk work would prolong. */
-  private static final long MAX_RAISED_BASELINE_MICROS = 50_000;
+  /** The fraction of the table's writes that may be slow. */
+  private static final double TABLE_SLOW_FRACTION = 0.01;
 
-  private static final Duration IDLE_TIME = Duration.ofSeconds(1);
-  private static final Duration MAX_MINIMAL_TIME = Duration.ofSeconds(15);
-  private static final Duration MEASUREMENT_TIME = Duration.ofSeconds(2);
-
-  /**
-   * Of the 1% of the table's writes that may be slow, this part is divided among the hosts by their
-   * write rates.
-   */
+  /** This part of it is divided among the hosts by their write rates. */
   private static final double PROPORTIONAL_SLOW_FRACTION = 0.003;
 
   /** This part is divided equally, which frees quiet hosts. The rest is left to the cutover. */
-  private static final double EQUAL_SLOW_FRACTION = 0.002;
+  private static final double EQUAL_SLOW_FRACTION = 0.005;
 
-  /**
-   * Without an explicit limit, the whole table may have this many slow writes per second. That is
-   * the allowance of 2,000 writes/s, so less traffic never makes a change slower.
-   */
+  /** Without an explicit limit, the table may have this many slow writes at any write rate. */
   private static final double MIN_SLOW_WRITES_PER_SECOND = 10;
 
-  /** Longer writes have only the proportional allowance, however quiet their host is. */
-  private static final long STALL_MICROS = 125_000;
+  /** A trial starts after this many consecutive windows above the allowance. */
+  private static final int MAX_EXCEEDED_WINDOW_COUNT = 3;
 
-  /** The fraction of a host's writes that unlimited bulk work is assumed to make slow. */
-  private static final double UNLIMITED_SLOW_FRACTION = 0.2;
+  /** It starts at once if one window spends this many seconds of the whole table's budget. */
+  private static final double MAX_BURST_SECONDS = 5;
 
-  private static final double MAX_INTERVALS_PER_SAMPLE = 10;
+  /** Covers the sampling error of the background. */
+  private static final double BACKGROUND_MARGIN = 2;
+
+  /** The weight of one window in {@link #recentSlowFraction}. */
+  private static final double SMOOTHING_WEIGHT = 0.1;
+
+  private static final double MIN_LEVEL = 0.5;
+
+  /** At this level per processor, the host is saturated and the copy rate is no longer limited. */
+  private static final double MAX_LEVEL_PER_WORKER = 1.5;
+
+  /** The rate of {@link HostScheduler#MAX_STREAM_COUNT} streams. */
+  private static final double MAX_LEVEL = 12;
+
+  /** The n-th consecutive window within the allowance raises the level by n times this fraction. */
+  private static final double GAIN = 0.1;
+
+  /** A running index build cannot slow down, so a busier host starts at a third of the maximum. */
+  private static final double BUSY_WRITES_PER_SECOND_PER_WORKER = 1000;
+
+  /** The writes since the last decision. */
+  private static final class Window {
+    private Duration elapsed = Duration.ZERO;
+    private double writeCount;
+    private double slowCount;
+    private double overloadedCount;
+    private double allowedCount;
+    private boolean hasEarlierTasks;
+
+    double getSlowFraction() {
+      return writeCount == 0 ? 0 : slowCount / writeCount;
+    }
+
+    boolean isOverloaded() {
+      return overloadedCount > writeCount / 2;
+    }
+  }
 
   private final Map<Integer, WriteLatencyMonitor> monitors;
   private final int shardCount;
   private final WriteLatencyMonitor.Cursor cursor = new WriteLatencyMonitor.Cursor();
-  private final WorkerAllowance allowance;
-  private long baselineMicros;
-  private boolean baselineRaised;
+  private final long baselineMicros;
+  private final double maxLevel;
+  private double minLevel = MIN_LEVEL;
+  private double level;
   private double writesPerSecond;
-  private Duration idleTime;
-  private Duration minimalTime = Duration.ZERO;
-  private Duration suspendedTime = Duration.ZERO;
+  private Window window = new Window();
+  private int compliantWindowCount;
+  private int exceededWindowCount;
+
+  /** The number of the trial's current window, from 1; 0 outside a trial. */
+  private int trialWindowNumber;
+
+  private double slowFractionBeforeTrial;
+  private double backgroundSlowFraction;
+
+  /** An upper bound of the background, because bulk work makes no write faster. */
+  private double recentSlowFraction;
 
   /** Creates a controller; {@code monitors}, by shard id, changes as primaries start and stop. */
   LatencyController(
-      Map<Integer, WriteLatencyMonitor> monitors,
-      int maxWorkerCount,
-      int shardCount,
-      ChangeControls controls) {
+      Map<Integer, WriteLatencyMonitor> monitors, int maxWorkerCount, int shardCount) {
     this.monitors = monitors;
     this.shardCount = shardCount;
-    NavigableMap<Long, Double> rates = sumRates(WriteLatencyMonitor::getBaselineRates);
+    NavigableMap<Long, Double> rates =
+        monitors.values().stream()
+            .flatMap(monitor -> monitor.getBaselineRates().entrySet().stream())
+            .collect(
+                Collectors.toMap(
+                    Map.Entry::getKey, Map.Entry::getValue, Double::sum, TreeMap::new));
     this.writesPerSecond = rates.values().stream().mapToDouble(Double::doubleValue).sum();
-    this.baselineMicros =
-        rates.isEmpty() ? DEFAULT_BASELINE_MICROS : LatencyBudget.computeP99Micros(rates);
-    this.idleTime = rates.isEmpty() ? IDLE_TIME : Duration.ZERO;
-    // A new primary has no baseline, and its clients are about to send their backlog.
-    double initialFraction =
-        rates.isEmpty()
-            ? 0.25
-            : computeAllowedCount(writesPerSecond, 1, controls)
-                / (writesPerSecond * UNLIMITED_SLOW_FRACTION);
-    // A host with only standbys has no clients.
-    this.allowance = new WorkerAllowance(maxWorkerCount, monitors.isEmpty() ? 1 : initialFraction);
+    this.baselineMicros = LatencyBudget.computeP99Micros(rates);
+    this.maxLevel = Math.min(MAX_LEVEL, maxWorkerCount * MAX_LEVEL_PER_WORKER);
+    boolean busy = writesPerSecond > BUSY_WRITES_PER_SECOND_PER_WORKER * maxWorkerCount;
+    this.level = busy ? maxLevel / 3 : maxLevel;
     cursor.readNewWrites(monitors);
   }
 
   BulkGrant getGrant() {
-    return isMeasuringBaseline() ? BulkGrant.SUSPENDED : allowance.getGrant();
+    double current = trialWindowNumber > 0 ? minLevel : Math.max(minLevel, level);
+    return current >= maxLevel ? BulkGrant.UNLIMITED : new BulkGrant(current);
   }
 
   double getWritesPerSecond() {
     return writesPerSecond;
   }
 
-  /** See {@link WorkerAllowance#setMinimumRate}. */
-  void setMinimumRate(double bytesPerSecond) {
-    allowance.setMinimumRate(bytesPerSecond);
-  }
-
-  /** Returns whether no bulk task may start, because the baseline is being measured. */
-  private boolean isMeasuringBaseline() {
-    return minimalTime.compareTo(MAX_MINIMAL_TIME) >= 0;
-  }
-
   /**
-   * Takes one sample.
-   *
-   * @param elapsed the time since the previous sample
-   * @param hasRunningTask whether an index build or a verification is running
+   * Keeps the level at or above the one that copies {@code bytesPerSecond}, up to half the maximum.
    */
-  void recordSample(Duration elapsed, ChangeControls controls, boolean hasRunningTask) {
-    WriteLatencyMonitor.Histogram writes = cursor.readNewWrites(monitors);
-    double writeCount = writes.countAbove(0);
-    writesPerSecond = writeCount * 1e9 / elapsed.toNanos();
-    idleTime = writeCount == 0 ? idleTime.plus(elapsed) : Duration.ZERO;
-    if (idleTime.compareTo(IDLE_TIME) >= 0) {
-      allowance.recordIdleInterval();
-      minimalTime = Duration.ZERO;
-    } else if (isMeasuringBaseline()) {
-      continueMeasurement(elapsed, hasRunningTask);
-    } else {
-      adjustLevel(writes, elapsed, controls);
-      minimalTime = allowance.isMinimal() ? minimalTime.plus(elapsed) : Duration.ZERO;
-      if (baselineRaised) {
-        lowerBaseline();
-      }
-    }
-  }
-
-  private void adjustLevel(
-      WriteLatencyMonitor.Histogram writes, Duration elapsed, ChangeControls controls) {
-    long limitMicros = getLimitMicros(controls);
-    double intervalCount =
-        Math.min(MAX_INTERVALS_PER_SAMPLE, (double) elapsed.toNanos() / SAMPLE_INTERVAL.toNanos());
-    double writeCount = writes.countAbove(0);
-    if (writes.countAbove(Math.max(STALL_MICROS, limitMicros))
-        > PROPORTIONAL_SLOW_FRACTION * writeCount) {
-      allowance.recordStall(intervalCount);
-    } else {
-      allowance.recordInterval(
-          writes.countAbove(limitMicros),
-          computeAllowedCount(writeCount, elapsed.toNanos() / 1e9, controls),
-          intervalCount);
-    }
-  }
-
-  /** Returns how many of the host's {@code writeCount} writes in {@code seconds} may be slow. */
-  private double computeAllowedCount(double writeCount, double seconds, ChangeControls controls) {
-    LatencyBudget budget = controls.latencyBudget();
-    double shardSeconds = monitors.size() * seconds;
-    double allowedCount =
-        PROPORTIONAL_SLOW_FRACTION * writeCount
-            + (budget == null
-                ? 0
-                : EQUAL_SLOW_FRACTION * budget.meanWritesPerSecond() * shardSeconds);
-    return budget != null && budget.explicit()
-        ? allowedCount
-        : Math.max(allowedCount, MIN_SLOW_WRITES_PER_SECOND / shardCount * shardSeconds);
-  }
-
-  private NavigableMap<Long, Double> sumRates(
-      Function<WriteLatencyMonitor, Map<Long, Double>> getRates) {
-    return monitors.values().stream()
-        .flatMap(monitor -> getRates.apply(monitor).entrySet().stream())
-        .collect(
-            Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Double::sum, TreeMap::new));
-  }
-
-  private long getP99Micros(Duration window) {
-    return LatencyBudget.computeP99Micros(sumRates(monitor -> monitor.getRates(window)));
+  void setMinimumRate(double bytesPerSecond) {
+    minLevel =
+        Math.clamp(
+            bytesPerSecond / BulkGrant.COPY_BYTES_PER_SECOND_PER_LEVEL, MIN_LEVEL, maxLevel / 2);
   }
 
   /** Returns the latency above which a write is slow under {@code controls}. */
@@ -190,22 +152,96 @@ public final class LatencyController {
         LatencyBudget.TOLERATED_RATIO * baselineMicros);
   }
 
-  private void continueMeasurement(Duration elapsed, boolean hasRunningTask) {
-    suspendedTime = hasRunningTask ? Duration.ZERO : suspendedTime.plus(elapsed);
-    if (suspendedTime.compareTo(MEASUREMENT_TIME) > 0) {
-      long measuredMicros = Math.min(MAX_RAISED_BASELINE_MICROS, getP99Micros(MEASUREMENT_TIME));
-      baselineRaised |= measuredMicros > baselineMicros;
-      baselineMicros = Math.max(baselineMicros, measuredMicros);
-      minimalTime = Duration.ZERO;
-      suspendedTime = Duration.ZERO;
+  /**
+   * Takes one sample.
+   *
+   * @param elapsed the time since the previous sample
+   * @param hasEarlierTasks whether tasks that a higher level admitted are still running
+   */
+  void recordSample(Duration elapsed, ChangeControls controls, boolean hasEarlierTasks) {
+    WriteLatencyMonitor.Histogram writes = cursor.readNewWrites(monitors);
+    long limitMicros = getLimitMicros(controls);
+    double writeCount = writes.countAbove(0);
+    double seconds = elapsed.toNanos() / 1e9;
+    writesPerSecond = writeCount / seconds;
+    window.elapsed = window.elapsed.plus(elapsed);
+    window.writeCount += writeCount;
+    window.slowCount += writes.countAbove(limitMicros);
+    window.overloadedCount += writes.countAbove(Math.max(limitMicros, OVERLOAD_LIMIT_MICROS));
+    window.allowedCount += computeAllowedCount(writeCount, seconds, controls);
+    window.hasEarlierTasks |= hasEarlierTasks;
+
+    double excessCount =
+        window.slowCount
+            - window.allowedCount
+            - BACKGROUND_MARGIN * backgroundSlowFraction * window.writeCount;
+    boolean exceeded = excessCount >= 1 || window.isOverloaded();
+    if (trialWindowNumber == 0 && excessCount > MAX_BURST_SECONDS * getTableBudget(controls)) {
+      startTrial();
+    } else if (window.elapsed.compareTo(WINDOW) < 0) {
+      return;
+    } else if (trialWindowNumber > 0) {
+      continueTrial(exceeded);
+    } else {
+      adjustLevel(exceeded);
+    }
+    window = new Window();
+  }
+
+  private void adjustLevel(boolean exceeded) {
+    recentSlowFraction += SMOOTHING_WEIGHT * (window.getSlowFraction() - recentSlowFraction);
+    backgroundSlowFraction = Math.min(backgroundSlowFraction, recentSlowFraction);
+    if (!exceeded) {
+      exceededWindowCount = 0;
+      compliantWindowCount++;
+      level = Math.min(maxLevel, Math.max(minLevel, level) * (1 + GAIN * compliantWindowCount));
+    } else if (++exceededWindowCount >= MAX_EXCEEDED_WINDOW_COUNT) {
+      startTrial();
     }
   }
 
-  /** The latency during bulk work is an upper bound of the latency without it. */
-  private void lowerBaseline() {
-    long currentMicros = getP99Micros(MAX_MINIMAL_TIME);
-    if (currentMicros > 0) {
-      baselineMicros = Math.min(baselineMicros, currentMicros);
+  private void startTrial() {
+    trialWindowNumber = 1;
+    slowFractionBeforeTrial = window.getSlowFraction();
+    exceededWindowCount = 0;
+    compliantWindowCount = 0;
+  }
+
+  /**
+   * The first window is no evidence of a background, because a disk's queue takes time to drain.
+   */
+  private void continueTrial(boolean exceeded) {
+    if (exceeded) {
+      if (trialWindowNumber++ == 1 || window.hasEarlierTasks || window.isOverloaded()) {
+        return;
+      }
+      backgroundSlowFraction = window.getSlowFraction();
+      recentSlowFraction = backgroundSlowFraction;
     }
+    if (!exceeded || window.getSlowFraction() < slowFractionBeforeTrial / 2) {
+      level = Math.max(minLevel, level / 2);
+    }
+    trialWindowNumber = 0;
+  }
+
+  /** Returns the slow writes per second that all hosts together may have. */
+  private double getTableBudget(ChangeControls controls) {
+    LatencyBudget budget = controls.latencyBudget();
+    double tableRate = budget == null ? 0 : budget.meanWritesPerSecond() * shardCount;
+    return Math.max(MIN_SLOW_WRITES_PER_SECOND, TABLE_SLOW_FRACTION * tableRate);
+  }
+
+  /** Returns how many of the host's {@code writeCount} writes in {@code seconds} may be slow. */
+  private double computeAllowedCount(double writeCount, double seconds, ChangeControls controls) {
+    LatencyBudget budget = controls.latencyBudget();
+    double shardSeconds = monitors.size() * seconds;
+    double allowedCount =
+        PROPORTIONAL_SLOW_FRACTION * writeCount
+            + (budget == null
+                ? 0
+                : EQUAL_SLOW_FRACTION * budget.meanWritesPerSecond() * shardSeconds);
+    return budget != null && budget.explicit()
+        ? allowedCount
+        : Math.max(allowedCount, MIN_SLOW_WRITES_PER_SECOND / shardCount * shardSeconds);
   }
 }

@@ -91,7 +91,7 @@ public final class WriteLatencyMonitor {
   }
 
   /** Returns the writes per second by latency in microseconds; empty with too few samples. */
-  NavigableMap<Long, Double> getRates(Duration window) {
+  private NavigableMap<Long, Double> getRates(Duration window) {
     long newest = getCurrentSlotNumber();
     long oldest = newest - Math.min(SLOT_COUNT - 1, window.toNanos() / SLOT_NANOS);
     long[] counts = new long[BUCKET_COUNT];
