@@ -44,6 +44,8 @@ public final class TestCluster implements AutoCloseable {
       Path logs = Path.of("target", "cluster-logs").resolve(directory.getFileName());
       Files.createSymbolicLink(
           directory.resolve("logs"), Files.createDirectories(logs.toAbsolutePath()));
+      // Tests that exhaust a shard's sessions must not depend on the machine's memory.
+      Files.writeString(directory.resolve("postgresql.conf"), "max_connections = 200\n");
       getCluster().start();
     } catch (IOException | InterruptedException | RuntimeException failure) {
       temporary.close();

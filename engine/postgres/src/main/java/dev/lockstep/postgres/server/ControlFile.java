@@ -11,6 +11,7 @@ import org.postgresql.replication.LogSequenceNumber;
  *
  * @param redoLsn where recovery starts
  * @param replayedTimeline the newest timeline that the data files are known to reflect
+ * @param maxConnections the setting of the primary that wrote the WAL
  * @param maxLocksPerTransaction the setting of the primary that wrote the WAL
  * @param restoresBackup whether recovery has begun, and not ended, the WAL of a clone or rewind
  */
@@ -19,6 +20,7 @@ record ControlFile(
     long redoLsn,
     long replayedTimeline,
     long segmentBytes,
+    int maxConnections,
     int maxLocksPerTransaction,
     boolean restoresBackup) {
 
@@ -33,6 +35,7 @@ record ControlFile(
             Long.parseLong(parseField(output, "Latest checkpoint's TimeLineID")),
             Long.parseLong(parseField(output, "Min recovery ending loc's timeline"))),
         Long.parseLong(parseField(output, "Bytes per WAL segment")),
+        Integer.parseInt(parseField(output, "max_connections setting")),
         Integer.parseInt(parseField(output, "max_locks_per_xact setting")),
         LogSequenceNumber.valueOf(parseField(output, "Backup start location")).asLong() != 0);
   }

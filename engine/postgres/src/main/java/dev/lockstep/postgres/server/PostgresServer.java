@@ -191,7 +191,7 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   /** Creates the data directory with the Lockstep database (UTF-8, collation C) and roles. */
-  public void initializeData(int walSegmentMegabytes) throws IOException {
+  public void initializeData(int walSegmentMegabytes, int maxConnections) throws IOException {
     directory.deleteRecursively(STAGING);
     directory.runProgram(
         "initdb",
@@ -205,8 +205,10 @@ public final class PostgresServer implements AutoCloseable {
             "--data-checksums",
             "--wal-segsize=" + walSegmentMegabytes),
         "");
-    runSingleUser("template1", "ALTER DATABASE postgres RENAME TO " + DATABASE + "\n");
-    runSingleUser(DATABASE, BootstrapScript.buildScript(passwords::getConfiguredPassword));
+    runSingleUser(
+        "template1", "ALTER DATABASE postgres RENAME TO " + DATABASE + "\n", maxConnections);
+    runSingleUser(
+        DATABASE, BootstrapScript.buildScript(passwords::getConfiguredPassword), maxConnections);
     directory.renamePath(STAGING, DATA);
   }
 
@@ -299,9 +301,20 @@ public final class PostgresServer implements AutoCloseable {
     postmaster.stopCleanly();
   }
 
-  private void runSingleUser(String database, String script) throws IOException {
+  /** The control file records {@code maxConnections}, and later starts read it from there. */
+  private void runSingleUser(String database, String script, int maxConnections)
+      throws IOException {
     String staging = directory.resolveProgramPath(STAGING);
     directory.runProgram(
-        "postgres", List.of("--single", "-D", staging, "-c", "exit_on_error=on", database), script);
+        "postgres",
+        List.of(
+            "--single",
+            "-D",
+            staging,
+            "-c",
+            "exit_on_error=on",
+            "--max_connections=" + maxConnections,
+            database),
+        script);
   }
 }

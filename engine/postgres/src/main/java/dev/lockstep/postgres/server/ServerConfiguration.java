@@ -40,6 +40,7 @@ final class ServerConfiguration {
   private final int port;
   private boolean tlsEnabled;
   private int minLocksPerTransaction;
+  private @Nullable Integer storedMaxConnections;
 
   ServerConfiguration(ServerDirectory directory, int port) {
     this.directory = directory;
@@ -79,11 +80,14 @@ final class ServerConfiguration {
   /**
    * Like {@link #writeSettings}, for a stopped server. Until its next start,
    * max_locks_per_transaction is at least the value with which its WAL was written, because
-   * recovery refuses a lower one.
+   * recovery refuses a lower one. For the same reason max_connections defaults to that value, so
+   * all copies of a shard keep the one with which it was created.
    */
   void writeStartupSettings(Map<String, String> overrides, @Nullable ReplicationSource source)
       throws IOException {
-    minLocksPerTransaction = ControlFile.readControlFile(directory).maxLocksPerTransaction();
+    ControlFile controlFile = ControlFile.readControlFile(directory);
+    minLocksPerTransaction = controlFile.maxLocksPerTransaction();
+    storedMaxConnections = controlFile.maxConnections();
     writeSettings(overrides, source);
   }
 
@@ -99,6 +103,9 @@ final class ServerConfiguration {
     settings.put("default_text_search_config", "pg_catalog.english");
     settings.put("max_prepared_transactions", "100");
     settings.put(MAX_LOCKS_SETTING, "512");
+    if (storedMaxConnections != null) {
+      settings.put("max_connections", storedMaxConnections.toString());
+    }
     if (tlsEnabled) {
       settings.put("ident_file", directory.resolveProgramPath(USER_MAP_FILE));
       settings.put("ssl", "on");

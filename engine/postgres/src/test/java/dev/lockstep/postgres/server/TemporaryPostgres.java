@@ -42,7 +42,7 @@ public final class TemporaryPostgres implements BeforeAllCallback, AfterAllCallb
               directory,
               reservation.getLocalPort(),
               role -> role + secret);
-      server.initializeData(4);
+      server.initializeData(4, 100);
     }
     server.start(settings);
     return this;

@@ -9,6 +9,7 @@ import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's session links to one primary. Clients beyond the shard's session capacity queue here,
@@ -23,8 +24,10 @@ final class SessionLinkPool implements AutoCloseable {
   /** Applies unless the agent reports a higher capacity. */
   private static final int DEFAULT_CAPACITY = 150;
 
-  /** The exclusive use of a link. {@code admitted} is whether it holds an admission permit. */
-  record Lease(LinkConnection connection, boolean admitted) {}
+  private static final int DESCRIBE_CAPACITY = 4;
+
+  /** The exclusive use of a link. It holds a permit of {@code admission}, unless that is null. */
+  record Lease(LinkConnection connection, @Nullable Semaphore admission) {}
 
   private record IdleLink(LinkConnection connection, long releaseNanos) {}
 
@@ -34,6 +37,7 @@ final class SessionLinkPool implements AutoCloseable {
   private final Deque<IdleLink> idleLinks = new LinkedBlockingDeque<>();
   private final AtomicInteger capacity = new AtomicInteger(DEFAULT_CAPACITY);
   private final Semaphore admissions = new Semaphore(DEFAULT_CAPACITY, true);
+  private final Semaphore describeAdmissions = new Semaphore(DESCRIBE_CAPACITY, true);
   private final ConnectLimiter connectLimiter = new ConnectLimiter();
   private final LoadShedder shedder;
   private volatile boolean closed;
@@ -51,13 +55,29 @@ final class SessionLinkPool implements AutoCloseable {
     if (requiresAdmission) {
       awaitAdmission();
     }
+    return createLease(requiresAdmission ? admissions : null);
+  }
+
+  /**
+   * Returns a link for one describe request, which never waits for the end of a transaction: a
+   * client can prepare a statement on the thread that must also send those commits.
+   */
+  Lease acquireDescribeLink() {
+    if (!admissions.hasQueuedThreads() && admissions.tryAcquire()) {
+      return createLease(admissions);
+    }
+    acquirePermit(describeAdmissions);
+    return createLease(describeAdmissions);
+  }
+
+  private Lease createLease(@Nullable Semaphore admission) {
     try {
       LinkConnection connection = takeOrOpenLink();
       heartbeat.addLink(connection.linkId());
-      return new Lease(connection, requiresAdmission);
+      return new Lease(connection, admission);
     } catch (RuntimeException failure) {
-      if (requiresAdmission) {
-        admissions.release();
+      if (admission != null) {
+        admission.release();
       }
       throw failure;
     }
@@ -68,7 +88,15 @@ final class SessionLinkPool implements AutoCloseable {
       throw shedder.createRefusal();
     }
     try {
-      if (!admissions.tryAcquire(ADMISSION_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+      acquirePermit(admissions);
+    } finally {
+      shedder.recordDepartures(1, System.nanoTime());
+    }
+  }
+
+  private void acquirePermit(Semaphore admission) {
+    try {
+      if (!admission.tryAcquire(ADMISSION_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
         throw new LinkException(
             LinkException.Kind.OVERLOADED,
             "none of the %d sessions of shard %d became available within %d s"
@@ -77,8 +105,6 @@ final class SessionLinkPool implements AutoCloseable {
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new LinkException(LinkException.Kind.OVERLOADED, "the gateway is stopping");
-    } finally {
-      shedder.recordDepartures(1, System.nanoTime());
     }
   }
 
@@ -120,8 +146,8 @@ final class SessionLinkPool implements AutoCloseable {
     if (closed) {
       closeIdleLinks();
     }
-    if (lease.admitted()) {
-      admissions.release();
+    if (lease.admission() != null) {
+      lease.admission().release();
     }
   }
 
@@ -164,5 +190,6 @@ final class SessionLinkPool implements AutoCloseable {
     // Each queued client fails to open a link, passes the permit on, and retries on the new
     // primary.
     admissions.release();
+    describeAdmissions.release();
   }
 }

@@ -61,6 +61,11 @@ public final class ShardLink implements AutoCloseable {
     return new ShardSession(this, sessionLinks.acquireLink(owner.countOpenSessions() == 0), owner);
   }
 
+  /** Opens a session for one describe request, also while transactions hold all others. */
+  public ShardSession openDescribeSession(SessionOwner owner) {
+    return new ShardSession(this, sessionLinks.acquireDescribeLink(), owner);
+  }
+
   /**
    * Commits one write, possibly in one transaction with concurrent writes.
    *

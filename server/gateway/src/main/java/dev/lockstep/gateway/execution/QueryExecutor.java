@@ -117,7 +117,7 @@ final class QueryExecutor {
       session.getTransaction().pinVersions(template.versions(), usesRows);
       return response;
     }
-    try (ShardSession shardSession = session.openShardSession(shardId)) {
+    try (ShardSession shardSession = session.openDescribeSession(shardId)) {
       return describeTemplate(shardSession, template);
     }
   }

@@ -192,6 +192,13 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
     return shardSession;
   }
 
+  /** Like {@link #openShardSession}, for one describe request. */
+  public ShardSession openDescribeSession(int shardId) {
+    ShardSession shardSession = services.shards().getLink(shardId).openDescribeSession(this);
+    cancellation.registerSession(shardSession);
+    return shardSession;
+  }
+
   @Override
   public int translateTypeOid(int oid, int sourceShardId, int targetShardId) {
     return services.typeOids().translateOid(this, oid, sourceShardId, targetShardId);

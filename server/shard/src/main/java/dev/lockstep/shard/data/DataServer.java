@@ -196,7 +196,7 @@ public final class DataServer implements AutoCloseable {
       DataService service = getService(payload.readInt());
       writer
           .beginMessage(LinkProtocol.LINK_ACCEPTED)
-          .writeInt(service.getResources().getSessionPool().getCapacity())
+          .writeInt(computeGatewayShare(service.getResources().getSessionPool().getCapacity()))
           .endMessage();
       writer.flush();
       service.serveLink(
@@ -214,6 +214,14 @@ public final class DataServer implements AutoCloseable {
     } finally {
       linkCertificates.remove(socket);
     }
+  }
+
+  /**
+   * Returns the sessions that one gateway may request at a time. Each needs a link, which occupies
+   * this agent's heap while it waits, so all gateways together get twice {@code sessionCount}.
+   */
+  private int computeGatewayShare(int sessionCount) {
+    return 2 * sessionCount / Math.max(2, node.cluster().getNodes(NodeRole.GATEWAY).size());
   }
 
   private void closeRevokedLinks() {

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 /** Reads the PostgreSQL settings with which an operator overrides the {@link PostgresTuning}. */
 final class OperatorSettings {
   static final String FILE_NAME = "postgresql.conf";
+  static final String MAX_CONNECTIONS = "max_connections";
 
   private static final Pattern LINE =
       Pattern.compile(
@@ -23,7 +24,7 @@ final class OperatorSettings {
       Pattern.compile(
           """
           (autovacuum|jit|bgwriter|effective)(_\\w+)? | vacuum_(cost|freeze|multixact)_\\w+ | \\w+_cost
-          | (maintenance_)?work_mem | hash_mem_multiplier | shared_buffers | wal_buffers | temp_file_limit
+          | (maintenance_)?work_mem | hash_mem_multiplier | shared_buffers | wal_buffers | temp_file_limit | max_connections
           | track_(io_timing|activity_query_size) | max_parallel_\\w+ | default_statistics_target | checkpoint_timeout
           | log_(min_duration_statement|autovacuum_min_duration|checkpoints|lock_waits|temp_files)
           """,
@@ -50,9 +51,26 @@ final class OperatorSettings {
               "%s, line %d: setting %s cannot be overridden; docs/replication.md lists those that can"
                   .formatted(file, index + 1, name));
         }
-        settings.put(name, line.group(2) == null ? line.group(3) : line.group(2));
+        String value = line.group(2) == null ? line.group(3) : line.group(2);
+        if (name.equals(MAX_CONNECTIONS) && !isValidConnectionCount(value)) {
+          throw new IOException(
+              "%s, line %d: max_connections is %s; expected %d to %d"
+                  .formatted(
+                      file,
+                      index + 1,
+                      value,
+                      PostgresTuning.MIN_CONNECTIONS,
+                      PostgresTuning.MAX_CONNECTIONS));
+        }
+        settings.put(name, value);
       }
     }
     return settings;
+  }
+
+  private static boolean isValidConnectionCount(String value) {
+    return value.matches("[0-9]{1,9}")
+        && Integer.parseInt(value) >= PostgresTuning.MIN_CONNECTIONS
+        && Integer.parseInt(value) <= PostgresTuning.MAX_CONNECTIONS;
   }
 }

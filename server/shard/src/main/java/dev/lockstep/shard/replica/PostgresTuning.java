@@ -8,11 +8,12 @@ import java.util.Map;
  * The PostgreSQL settings of a node, derived from its share of the machine.
  *
  * @param walSegmentMegabytes applies when a shard is created; copies inherit it
+ * @param maxConnections likewise, because a standby refuses a value below its primary's
  * @param walShareBytes an equal share of the WAL space, which {@link CheckpointTuner}
  *     redistributes; 0 if the machine is too small for its servers to run that
  */
 public record PostgresTuning(
-    Map<String, String> settings, int walSegmentMegabytes, long walShareBytes) {
+    Map<String, String> settings, int walSegmentMegabytes, int maxConnections, long walShareBytes) {
   private static final long MEBIBYTE = 1 << 20;
 
   /**
@@ -24,6 +25,13 @@ public record PostgresTuning(
 
   /** A quarter of it is two WAL segments, the least max_wal_size. */
   private static final int MIN_WAL_SHARE_MEGABYTES = 128;
+
+  static final int MIN_CONNECTIONS = 200;
+
+  /** The links and buffers of that many sessions take about a third of an agent's heap. */
+  static final int MAX_CONNECTIONS = 800;
+
+  private static final int MEGABYTES_PER_CONNECTION = 16;
 
   /** The resources of a machine and the number of PostgreSQL servers that share them. */
   public record Machine(long memoryBytes, long freeDiskBytes, int serverCount) {}
@@ -45,7 +53,6 @@ public record PostgresTuning(
 
     // A standby refuses values below its primary's, so these do not depend on the machine. When the
     // cluster grows, a server keeps the higher max_locks_per_transaction of its control file.
-    settings.put("max_connections", "200");
     settings.put("max_prepared_transactions", "200");
     settings.put("max_locks_per_transaction", shardCount < 16 ? "512" : "96");
 
@@ -106,13 +113,21 @@ public record PostgresTuning(
     boolean redistributesWal =
         machine.serverCount() <= DENSE_SERVER_COUNT && walMegabytes >= MIN_WAL_SHARE_MEGABYTES;
     return new PostgresTuning(
-        Map.copyOf(settings), segmentMegabytes, redistributesWal ? walMegabytes * MEBIBYTE : 0);
+        Map.copyOf(settings),
+        segmentMegabytes,
+        Math.clamp(memoryMegabytes / MEGABYTES_PER_CONNECTION, MIN_CONNECTIONS, MAX_CONNECTIONS),
+        redistributesWal ? walMegabytes * MEBIBYTE : 0);
   }
 
   PostgresTuning withOverrides(Map<String, String> overrides) {
     Map<String, String> merged = new HashMap<>(settings);
     merged.putAll(overrides);
-    return new PostgresTuning(Map.copyOf(merged), walSegmentMegabytes, walShareBytes);
+    String connectionCount = merged.remove(OperatorSettings.MAX_CONNECTIONS);
+    return new PostgresTuning(
+        Map.copyOf(merged),
+        walSegmentMegabytes,
+        connectionCount == null ? maxConnections : Integer.parseInt(connectionCount),
+        walShareBytes);
   }
 
   private static String formatSize(long megabytes, long minimum, long maximum) {

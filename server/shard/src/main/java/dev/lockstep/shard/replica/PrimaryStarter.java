@@ -67,7 +67,8 @@ final class PrimaryStarter {
   /** Starts a shard that has never served, creating its data directory if there is none. */
   void bootstrapServer(AdminSession session) throws IOException, SQLException {
     if (!server.hasData()) {
-      server.initializeData(environment.tuning().walSegmentMegabytes());
+      server.initializeData(
+          environment.tuning().walSegmentMegabytes(), environment.tuning().maxConnections());
     }
     server.start(settings);
     // Commits wait for standbys only once the checkpointer has started.

@@ -30,6 +30,7 @@ public final class ShardResources implements AutoCloseable {
   private static final int RESERVED_CONNECTIONS = 50;
 
   private static final int CATALOG_CONNECTIONS = 4;
+  private static final int DESCRIBE_CONNECTIONS = 2;
   private static final int ROUTINE_CONNECTIONS = 8;
 
   /** A prepared transaction that creates a routine holds a lock on its schema. */
@@ -54,6 +55,7 @@ public final class ShardResources implements AutoCloseable {
   private final DecisionCollector collector;
   private volatile boolean hostsUserObjects;
   private final ConnectionPool catalogPool;
+  private final ConnectionPool describePool;
   private final ConnectionPool routinePool;
   private final @Nullable IndirectAccessGuard accessGuard;
   private final UndeclaredTableCheck undeclaredTableCheck;
@@ -99,6 +101,7 @@ public final class ShardResources implements AutoCloseable {
 
     batchPool = new ConnectionPool(shardId, login, gate, batchConnectionCount);
     catalogPool = new ConnectionPool(shardId, login, gate, CATALOG_CONNECTIONS);
+    describePool = new ConnectionPool(shardId, login, gate, DESCRIBE_CONNECTIONS);
     routinePool =
         new ConnectionPool(
             shardId, login.withUser(RoutineRole.COMMITTING_LOGIN), gate, ROUTINE_CONNECTIONS);
@@ -117,11 +120,13 @@ public final class ShardResources implements AutoCloseable {
     sessionPool.closeIdleConnections();
     batchPool.closeIdleConnections();
     catalogPool.closeIdleConnections();
+    describePool.closeIdleConnections();
     decisions.deleteObsoleteRecords();
   }
 
   public void retireLeasesBefore(long nanos) {
     sessionPool.retireLeasesBefore(nanos);
+    describePool.retireLeasesBefore(nanos);
     batchPool.retireLeasesBefore(nanos);
   }
 
@@ -181,6 +186,11 @@ public final class ShardResources implements AutoCloseable {
     return catalogPool;
   }
 
+  /** Returns the connections that describe statements while all sessions are in use. */
+  public ConnectionPool getDescribePool() {
+    return describePool;
+  }
+
   public UndeclaredTableCheck getUndeclaredTableCheck() {
     return undeclaredTableCheck;
   }
@@ -223,6 +233,7 @@ public final class ShardResources implements AutoCloseable {
     sessionPool.close();
     batchPool.close();
     catalogPool.close();
+    describePool.close();
     routinePool.close();
   }
 }

@@ -181,25 +181,33 @@ public final class GatedSession implements AutoCloseable {
   }
 
   ConnectionLease acquireLease() throws IOException, InterruptedException {
-    return acquireLease(ConnectionPool.ACQUIRE_TIMEOUT);
+    return acquireLease(resources.getSessionPool(), ConnectionPool.ACQUIRE_TIMEOUT);
+  }
+
+  /** Like {@link #acquireLease}, but does not wait for the end of another client's transaction. */
+  ConnectionLease acquireDescribeLease() throws IOException, InterruptedException {
+    return tryAcquireLease()
+        ? acquireLease()
+        : acquireLease(resources.getDescribePool(), ConnectionPool.ACQUIRE_TIMEOUT);
   }
 
   /** Returns false if the session has no connection and the pool has none for it now. */
   boolean tryAcquireLease() throws IOException, InterruptedException {
     try {
-      acquireLease(Duration.ZERO);
+      acquireLease(resources.getSessionPool(), Duration.ZERO);
       return true;
     } catch (LinkException overloaded) {
       return false;
     }
   }
 
-  private ConnectionLease acquireLease(Duration timeout) throws IOException, InterruptedException {
+  private ConnectionLease acquireLease(ConnectionPool pool, Duration timeout)
+      throws IOException, InterruptedException {
     ConnectionLease current = lease;
     if (current == null) {
       current =
           new ConnectionLease(
-              resources.getSessionPool(),
+              pool,
               resources.getClientLogin(login),
               resources.getAdmission(),
               heldSessionCount,

@@ -216,7 +216,11 @@ public final class SessionLinkHandler {
       }
       return null;
     }
-    BackendConnection connection = session.acquireLease().getConnection();
+    BackendConnection connection =
+        (request.type() == LinkProtocol.DESCRIBE
+                ? session.acquireDescribeLease()
+                : session.acquireLease())
+            .getConnection();
     session.beginRequest();
     switch (request.type()) {
       case LinkProtocol.EXECUTE -> {

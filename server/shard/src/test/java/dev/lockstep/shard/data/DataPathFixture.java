@@ -213,21 +213,24 @@ final class DataPathFixture
   }
 
   static ShardSession openSession(ShardLink link, long clientId, Map<String, String> settings) {
-    return link.openSession(
-        new SessionOwner() {
-          @Override
-          public long getClientId() {
-            return clientId;
-          }
+    return link.openSession(createOwner(clientId, settings));
+  }
 
-          @Override
-          public Map<String, String> getSettings() {
-            return settings;
-          }
+  static SessionOwner createOwner(long clientId, Map<String, String> settings) {
+    return new SessionOwner() {
+      @Override
+      public long getClientId() {
+        return clientId;
+      }
 
-          @Override
-          public void handleNotice(Message notice) {}
-        });
+      @Override
+      public Map<String, String> getSettings() {
+        return settings;
+      }
+
+      @Override
+      public void handleNotice(Message notice) {}
+    };
   }
 
   /** Opens a session and runs {@code statements}, which do not reference the table. */

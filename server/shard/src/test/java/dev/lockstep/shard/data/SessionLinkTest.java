@@ -20,6 +20,7 @@ import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -157,6 +158,25 @@ class SessionLinkTest {
       try (ShardSession session = DataPathFixture.openSession(second, 2, Map.of())) {
         assertThat(SHARD.queryValue(session, READ, "SELECT 1")).isEqualTo("1");
       }
+    }
+  }
+
+  @Test
+  void describesAStatementWhileTheLinksAndConnectionsOfAllSessionsAreHeld() {
+    List<ShardSession> sessions = new ArrayList<>();
+    try {
+      for (int index = 0; index < 150; index++) {
+        sessions.add(index < 132 ? SHARD.openSession("BEGIN") : SHARD.openSession());
+      }
+      sessions.add(SHARD.link.openDescribeSession(DataPathFixture.createOwner(1, Map.of())));
+      Response response =
+          sessions
+              .getLast()
+              .describeStatement(SHARD.bindStatement(READ, "SELECT $1::int FROM items").template());
+      response.awaitCompletion();
+      assertThat(response.getParameterTypes()).containsExactly(23);
+    } finally {
+      sessions.forEach(ShardSession::close);
     }
   }
 

@@ -36,9 +36,24 @@ class OperatorSettingsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"4, '', 200", "30, '', 640", "256, '', 800", "4, max_connections = 300, 300"})
+  void derivesTheConnectionsOfANewShardFromMemoryUnlessTheyAreSet(
+      long hostGibibytes, String line, int expectedCount) throws IOException {
+    PostgresTuning tuning =
+        PostgresTuning.computeTuning(
+                new PostgresTuning.Machine(hostGibibytes << 30, 1L << 40, 3), 120, "127.0.0.1")
+            .withOverrides(readSettings(line));
+    assertThat(tuning.maxConnections()).isEqualTo(expectedCount);
+    // A value that differed between hosts would stop the standby with the lower one.
+    assertThat(tuning.settings()).doesNotContainKey("max_connections");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "fsync = off, setting fsync cannot",
     "include other, setting include cannot",
+    "max_connections = 801, max_connections is 801; expected 200 to 800",
+    "max_connections = many, max_connections is many; expected 200 to 800",
     "work_mem =, expected name = value"
   })
   void refusesAnInvalidOrReservedSetting(String line, String expectedMessage) {

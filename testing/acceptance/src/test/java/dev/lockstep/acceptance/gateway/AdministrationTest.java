@@ -258,7 +258,7 @@ class AdministrationTest {
     try (TestCluster cluster = TestCluster.startMinimal(1)) {
       Files.writeString(
           cluster.getConnection().directory().resolve("postgresql.conf"),
-          "# Overrides\nwork_mem = '37MB'\n");
+          "# Overrides\nwork_mem = '37MB'\nmax_connections = 300\n");
       String node =
           cluster
               .getConnection()
@@ -272,6 +272,9 @@ class AdministrationTest {
       await().atMost(Duration.ofMinutes(2)).until(() -> cluster.getConnection().isShardServing(0));
       try (Connection connection = cluster.connectToGateway()) {
         assertThat(queryText(connection, "SHOW work_mem")).isEqualTo("37MB");
+        assertThat(queryText(connection, "SHOW max_connections"))
+            .as("the value with which the shard was created")
+            .isEqualTo("200");
       }
     }
   }

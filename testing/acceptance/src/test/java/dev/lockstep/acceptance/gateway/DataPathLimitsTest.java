@@ -183,6 +183,26 @@ class DataPathLimitsTest {
         .untilAsserted(() -> assertThat(countGatewayDescriptors() - initialCount).isLessThan(170));
   }
 
+  /** As in pgbench, the thread that waits for the description must also send the commits. */
+  @Test
+  void describesAStatementWhileTransactionsHoldAllSessions() throws Exception {
+    List<Connection> holders = new ArrayList<>();
+    try (Connection client = GATEWAY.openConnection(0)) {
+      Jdbc.execute(client, "CREATE TABLE described (id int, note text)");
+      for (int index = 0; index < 132; index++) {
+        holders.add(GATEWAY.openConnection(0));
+        Jdbc.execute(holders.getLast(), "BEGIN; INSERT INTO described VALUES (" + index + ")");
+      }
+      try (var statement = client.prepareStatement("SELECT note FROM described WHERE id = ?")) {
+        assertThat(statement.getMetaData().getColumnLabel(1)).isEqualTo("note");
+      }
+    } finally {
+      for (Connection holder : holders) {
+        holder.close();
+      }
+    }
+  }
+
   /** The shard's 150 sessions complete at most 500 of these transactions per second. */
   @Test
   void refusesNewTransactionsUnderOverloadAndStoresOnlyTheOthers() throws Exception {
