@@ -29,5 +29,9 @@ groups:
           summary: >-
             Shard {{ $labels.shard }} cannot apply {{ $labels.operation }} of change
             {{ $labels.change_id }}: {{ $labels.reason }}
+      - alert: LockstepRepositoryGap
+        expr: lockstep_repository_point_age_seconds > 120
+        annotations:
+          summary: Recent writes cannot be restored; `lockstep repository status` names the cause
       - alert: LockstepWriteOutcomeUnknown
         expr: increase(lockstep_gateway_errors_total{sqlstate="40003"}[5m]) > 0

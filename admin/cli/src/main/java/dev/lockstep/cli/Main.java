@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.cli.adoption.AdoptCommand;
 import dev.lockstep.cli.adoption.ReleaseCommand;
 import dev.lockstep.cli.backup.BackupCommand;
+import dev.lockstep.cli.backup.RepositoryCommands;
 import dev.lockstep.cli.backup.RestoreCommand;
 import dev.lockstep.cli.bench.BenchCommand;
 import dev.lockstep.cli.bench.ChaosCommand;
@@ -65,6 +66,7 @@ public final class Main {
           VerifyCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          RepositoryCommands.class,
           AdoptCommand.class,
           ReleaseCommand.class);
 

@@ -12,4 +12,5 @@ public sealed interface Command
         LeaseCommand,
         MembershipCommand,
         PlacementCommand,
+        RepositoryCommand,
         TimerCommand {}

@@ -11,6 +11,7 @@ import dev.lockstep.core.model.TimelineEvent;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable copy of the whole metadata state.
@@ -34,7 +35,8 @@ public record MetadataSnapshot(
     List<ActiveChange> activeChanges,
     List<String> recentRequests,
     List<TimelineEvent> timeline,
-    @OptionalField Membership membership) {
+    @OptionalField Membership membership,
+    @OptionalField @Nullable String repositoryLocation) {
   public static final int INITIAL_FORMAT_VERSION = 1;
 
   /** The version from the first tick on, which release 0.1.0 refuses. */
@@ -49,7 +51,10 @@ public record MetadataSnapshot(
   /** The version from the first pending drop or minimum catalog version on. */
   public static final int DROP_RECORD_FORMAT_VERSION = 5;
 
-  public static final int FORMAT_VERSION = DROP_RECORD_FORMAT_VERSION;
+  /** The version from the first backup repository on. */
+  public static final int REPOSITORY_FORMAT_VERSION = 6;
+
+  public static final int FORMAT_VERSION = REPOSITORY_FORMAT_VERSION;
 
   public static final MetadataSnapshot EMPTY =
       new MetadataSnapshot(
@@ -66,7 +71,8 @@ public record MetadataSnapshot(
           List.of(),
           List.of(),
           List.of(),
-          Membership.INITIAL);
+          Membership.INITIAL,
+          null);
 
   public MetadataSnapshot {
     membership = Objects.requireNonNullElse(membership, Membership.INITIAL);

@@ -21,6 +21,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The mutable state that the command handlers share. {@link MetadataSnapshot} documents the fields.
@@ -36,6 +37,7 @@ final class MetadataState {
   final Map<Integer, Long> unreachableSinceMillis = new TreeMap<>();
   List<ShardPlacement> placements = new ArrayList<>();
   Membership membership = Membership.INITIAL;
+  @Nullable String repositoryLocation;
   Catalog catalog = Catalog.EMPTY;
   long lastId;
   long lastSchemaVersion = Table.INITIAL_VERSION;
@@ -132,7 +134,8 @@ final class MetadataState {
         List.copyOf(activeChanges.values()),
         List.copyOf(recentRequests),
         List.copyOf(timeline),
-        membership);
+        membership,
+        repositoryLocation);
   }
 
   void restoreSnapshot(MetadataSnapshot snapshot) {
@@ -147,6 +150,7 @@ final class MetadataState {
     formatVersion = snapshot.formatVersion();
     placements = new ArrayList<>(snapshot.placements());
     membership = snapshot.membership();
+    repositoryLocation = snapshot.repositoryLocation();
     catalog = snapshot.catalog();
     lastId = snapshot.lastId();
     lastSchemaVersion = snapshot.lastSchemaVersion();

@@ -29,6 +29,11 @@ public final class MetadataStateMachine {
       case HandoffCommand handoff -> new MoveHandler(state).apply(handoff);
       case LeaseCommand lease -> leaseHandler.apply(lease);
       case MembershipCommand membership -> new MembershipHandler(state).apply(membership);
+      case RepositoryCommand.SetRepository(String location) -> {
+        state.repositoryLocation = location;
+        state.raiseFormatVersion(MetadataSnapshot.REPOSITORY_FORMAT_VERSION);
+        yield state.acceptCommand();
+      }
       case TimerCommand timer -> timerHandler.apply(timer);
       case PlacementCommand placement -> placementHandler.apply(placement);
     };

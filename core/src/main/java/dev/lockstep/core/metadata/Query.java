@@ -86,6 +86,14 @@ public sealed interface Query<R> {
     }
   }
 
+  /** Reads the location of the backup repository. */
+  record GetRepository() implements Query<RepositorySetting> {
+    @Override
+    public Class<RepositorySetting> resultType() {
+      return RepositorySetting.class;
+    }
+  }
+
   /** Reads the recent takeovers and failovers. */
   record GetTimeline() implements Query<ClusterTimeline> {
     @Override

@@ -52,6 +52,7 @@ final class QueryHandler {
                   .limit(Math.max(limit, 0))
                   .toList());
       case Query.IsRequestAccepted(String requestId) -> state.recentRequests.contains(requestId);
+      case Query.GetRepository _ -> new RepositorySetting(state.repositoryLocation);
       case Query.GetTimeline _ -> new ClusterTimeline(List.copyOf(state.timeline));
     };
   }

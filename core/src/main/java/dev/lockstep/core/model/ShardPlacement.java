@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public record ShardPlacement(
     @Nullable RequiredStandby requiredStandby) {
   /** A value of {@code replicatedBy} that is the name of no node. */
   private static final String UNKNOWN_PRIMARY = "(unknown)";
+
+  /** Precedes the id of a restore in {@code replicatedBy}, until a restored primary serves. */
+  private static final String RESTORE_PREFIX = "(restore) ";
 
   /**
    * The standby that has every acknowledged write, because no other can acknowledge one.
@@ -81,6 +85,30 @@ public record ShardPlacement(
     return replicas.size() == 1
         ? placement
         : placement.withElection(Math.max(highestTerm, logged == null ? 1 : logged.term) + 1);
+  }
+
+  /**
+   * Opens an election among the copies that were staged for {@code restoreId}, whose WAL ends at
+   * {@code position}.
+   */
+  public ShardPlacement withRestoredData(String restoreId, WalPosition position) {
+    return new ShardPlacement(
+        shardId,
+        replicas,
+        null,
+        Math.max(term, position.term()) + 1,
+        WalPosition.NONE,
+        position,
+        RESTORE_PREFIX + restoreId,
+        Map.of(),
+        null);
+  }
+
+  /** Returns the restore whose staged copy must replace a replica's data before it votes. */
+  public Optional<String> findRestoreId() {
+    return Optional.ofNullable(replicatedBy)
+        .filter(name -> name.startsWith(RESTORE_PREFIX))
+        .map(name -> name.substring(RESTORE_PREFIX.length()));
   }
 
   /** Returns whether the shard may have acknowledged a write. */

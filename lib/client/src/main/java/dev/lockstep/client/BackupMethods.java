@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.rpc.RpcMethod;
 import java.util.Set;
 
@@ -7,11 +8,12 @@ import java.util.Set;
 public final class BackupMethods {
   /** Answers true once no commit is running, and false if the pause has timed out before that. */
   public static final RpcMethod<PauseRequest, Boolean> PAUSE_COMMITS =
-      new RpcMethod<>("PauseCommits", PauseRequest.class, Boolean.class, Set.of());
+      new RpcMethod<>("PauseCommits", PauseRequest.class, Boolean.class, Set.of(NodeRole.METADATA));
 
   /** Answers whether the pause lasted until this call, and all earlier commits have replicated. */
   public static final RpcMethod<ResumeRequest, Boolean> RESUME_COMMITS =
-      new RpcMethod<>("ResumeCommits", ResumeRequest.class, Boolean.class, Set.of());
+      new RpcMethod<>(
+          "ResumeCommits", ResumeRequest.class, Boolean.class, Set.of(NodeRole.METADATA));
 
   private BackupMethods() {}
 

@@ -9,6 +9,7 @@ import dev.lockstep.core.metadata.HandoffCommand;
 import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.MembershipCommand;
 import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.metadata.RepositoryCommand;
 import dev.lockstep.core.metadata.TimerCommand;
 import java.util.Set;
 
@@ -24,6 +25,7 @@ final class CommandSenders {
           ChangeCommand.SetThrottle _,
           ChangeCommand.Cutover _,
           MembershipCommand _,
+          RepositoryCommand _,
           PlacementCommand.AcceptDataLoss _,
           PlacementCommand.FinishLossRepair _ ->
           Set.of();

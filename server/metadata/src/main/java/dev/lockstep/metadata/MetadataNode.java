@@ -41,8 +41,9 @@ public final class MetadataNode
   private final NodeContext context;
   private final ServingLeaseTracker servingLeases = new ServingLeaseTracker();
   private final PeriodicTask supervisor =
-      new PeriodicTask("raft-supervisor", SUPERVISION_INTERVAL, this::restartFailedReplica);
+      new PeriodicTask("raft-supervisor", SUPERVISION_INTERVAL, this::superviseReplica);
   private final TickDriver tickDriver;
+  private final RestorePointRecorder restorePoints;
   private final DecisionPublisher decisions;
   private final PeriodicTask witnessRepair =
       new PeriodicTask("witness-repair", DecisionPublisher.REPAIR_INTERVAL, this::repairWitnesses);
@@ -53,6 +54,7 @@ public final class MetadataNode
     this.context = context;
     this.decisions = new DecisionPublisher(context);
     this.replica = new RaftReplica(context, null);
+    this.restorePoints = new RestorePointRecorder(context, () -> replica);
     this.tickDriver = new TickDriver(context, () -> replica);
   }
 
@@ -182,7 +184,13 @@ public final class MetadataNode
     supervisor.close();
     witnessRepair.close();
     tickDriver.close();
+    restorePoints.close();
     replica.close();
+  }
+
+  private void superviseReplica() throws IOException {
+    restartFailedReplica();
+    restorePoints.startIfRequired();
   }
 
   private synchronized void restartFailedReplica() throws IOException {

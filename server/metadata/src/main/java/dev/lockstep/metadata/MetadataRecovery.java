@@ -103,7 +103,7 @@ public record MetadataRecovery(RpcClient rpc) {
   }
 
   /** One at a time, a restored majority could elect a leader while the last replica is closing. */
-  private List<String> restoreReplicas(List<NodeConfig> replicas, RestoreRequest request)
+  List<String> restoreReplicas(List<NodeConfig> replicas, RestoreRequest request)
       throws InterruptedException {
     try {
       return Parallel.map(
@@ -144,7 +144,7 @@ public record MetadataRecovery(RpcClient rpc) {
     throw new IllegalStateException("the metadata group has a quorum, so it requires no recovery");
   }
 
-  private ReplicaSurvey.Status readStatus(NodeConfig replica) {
+  ReplicaSurvey.Status readStatus(NodeConfig replica) {
     try {
       return rpc.call(
           replica.name(), DiskVerifier.GET_STATUS, Credentials.CLIENT_IDENTITY, TIMEOUT);

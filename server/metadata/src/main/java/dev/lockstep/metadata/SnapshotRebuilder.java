@@ -140,7 +140,8 @@ final class SnapshotRebuilder {
             ? survivingLog.recentRequests()
             : List.of(),
         List.of(),
-        membership);
+        membership,
+        survivingLog.repositoryLocation());
   }
 
   /** Returns a value above every value that a counter with {@code observedValues} can have had. */

@@ -10,6 +10,7 @@ import dev.lockstep.shard.external.ExternalShard;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.replica.HostedReplicas;
+import dev.lockstep.shard.repository.RepositoryService;
 import java.io.IOException;
 import java.util.List;
 
@@ -59,6 +60,7 @@ public final class ShardNode {
     HostedReplicas replicas =
         HostedReplicas.start(context, metadata, lifecycle, dataServer::getWriteRate);
     metrics.registerGauges(replicas);
+    RepositoryService.registerMethods(context, replicas);
     dataServer.setProblemSource(replicas::findProblem);
     return new RunningNode(control, dataServer, replicas);
   }

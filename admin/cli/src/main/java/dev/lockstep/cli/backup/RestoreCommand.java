@@ -2,33 +2,62 @@ package dev.lockstep.cli.backup;
 
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cli.option.JsonOption;
+import dev.lockstep.client.repository.Repository;
+import dev.lockstep.client.repository.RestorePoints;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.backup.BackupRestorer;
+import dev.lockstep.cluster.backup.RepositoryControl;
+import dev.lockstep.core.recovery.RestorePoint;
+import dev.lockstep.metadata.ClusterRestore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code restore} command. */
-@Command(name = "restore", description = "Loads a backup into an empty, running cluster.")
+@Command(
+    name = "restore",
+    description = "Restores an empty, running cluster from a repository or a logical backup.")
 public final class RestoreCommand implements Callable<Integer> {
+  private record PointReport(String time, int shardCount) {}
+
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin JsonOption output = new JsonOption();
 
-  @Parameters(paramLabel = "DIRECTORY", description = "The output of the backup command.")
-  Path directory = Path.of("");
+  @Parameters(
+      paramLabel = "LOCATION",
+      description = "A repository, or the output of the backup command.")
+  String location = "";
+
+  @Option(
+      names = "--to-time",
+      paramLabel = "INSTANT",
+      description =
+          "Restores the repository's last point at or before this time, such as"
+              + " 2027-01-10T09:30:00Z; the newest one by default.")
+  @Nullable OffsetDateTime requestedTime;
 
   @Option(
       names = "--dry-run",
-      description = "Only verifies the files' checksums; needs no cluster.")
+      description =
+          "Only verifies the checksums of the files that the restore reads; needs no cluster.")
   boolean dryRun;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    BackupRestorer restorer = dryRun ? BackupRestorer.verifyBackup(directory) : restoreBackup();
+    String repositoryLocation = Repository.normalizeLocation(location);
+    if (requestedTime != null || Repository.isRepository(repositoryLocation)) {
+      restorePoint(repositoryLocation);
+      return 0;
+    }
+    BackupRestorer restorer =
+        dryRun ? BackupRestorer.verifyBackup(Path.of(location)) : restoreBackup();
     output.printReport(
         BackupReport.fromManifest(restorer.manifest()),
         report -> report.printText(dryRun ? "Verified" : "Restored"));
@@ -37,9 +66,39 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private BackupRestorer restoreBackup() throws IOException, InterruptedException {
     try (ClusterConnection connection = cluster.openConnection()) {
-      BackupRestorer restorer = BackupRestorer.verifyBackup(directory);
+      BackupRestorer restorer = BackupRestorer.verifyBackup(Path.of(location));
       restorer.restoreInto(connection, System.err::println);
       return restorer;
     }
+  }
+
+  private void restorePoint(String repositoryLocation) throws IOException, InterruptedException {
+    Repository repository = Repository.open(repositoryLocation);
+    RestorePoint point =
+        new RestorePoints(repository)
+            .selectPoint(requestedTime == null ? null : requestedTime.toInstant());
+    Instant time = Instant.ofEpochMilli(point.timeMillis());
+    if (dryRun) {
+      repository.verifyChecksums(point);
+    } else {
+      try (ClusterConnection connection = cluster.openConnection()) {
+        RepositoryControl control = new RepositoryControl(connection);
+        System.err.println("staging the state of " + time + " on every replica");
+        new ClusterRestore(connection.rpcClient(), connection.metadata(), repositoryLocation, point)
+            .restoreCluster(
+                () -> {
+                  control.checkNoUnshardedObjects();
+                  return true;
+                });
+        System.err.println("replaying the WAL; the restore now completes without this command");
+        control.waitUntilRestored(System.err::println);
+      }
+    }
+    output.printReport(
+        new PointReport(time.toString(), point.positions().size()),
+        report ->
+            System.out.printf(
+                "%s the state of %s on %d shards.%n",
+                dryRun ? "Verified" : "Restored", report.time(), report.shardCount()));
   }
 }

@@ -22,7 +22,7 @@ public final class DataRebuilder {
   private static final String DISCARDED = "discarded";
 
   /** A complete base backup that has yet to replace the data. */
-  private static final String CLONED = "cloned";
+  static final String CLONED = "cloned";
 
   private static final String BACKUP_LABEL = DATA + "/backup_label";
 
@@ -116,7 +116,7 @@ public final class DataRebuilder {
     }
   }
 
-  private static long parseLsn(String label, String fieldName) throws IOException {
+  static long parseLsn(String label, String fieldName) throws IOException {
     Matcher matcher = Pattern.compile(fieldName + ": (\\S+)").matcher(label);
     if (!matcher.find()) {
       throw new IOException("backup_label has no field " + fieldName + ": " + label);

@@ -122,6 +122,18 @@ public final class PostgresServer implements AutoCloseable {
     return new WalDirectory(directory);
   }
 
+  public RestoreStaging getRestoreStaging() {
+    return new RestoreStaging(directory, getRebuilder());
+  }
+
+  /** Starts a base backup of this running server. Thread-safe. */
+  public BaseBackupStream openBaseBackup() throws IOException {
+    return new BaseBackupStream(
+        directory,
+        configuration.formatConnectionInfo(
+            new ReplicationSource(ServerConfiguration.LOOPBACK, port, "")));
+  }
+
   public DataRebuilder getRebuilder() {
     return new DataRebuilder(directory, configuration);
   }

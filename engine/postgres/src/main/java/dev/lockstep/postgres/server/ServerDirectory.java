@@ -75,6 +75,18 @@ final class ServerDirectory {
     renamePath(name + ".tmp", name);
   }
 
+  /** Creates the private directory {@code name}, with the same owner. */
+  ServerDirectory openSubdirectory(String name) throws IOException {
+    return new ServerDirectory(installation, resolvePath(name));
+  }
+
+  /** Creates an empty file that only the owner may read. */
+  Path createFile(String name) throws IOException {
+    Path file = Files.createFile(resolvePath(name));
+    restrictAccess(file, "rw-------");
+    return file;
+  }
+
   /** Atomically and durably renames a file or directory. */
   void renamePath(String sourceName, String targetName) throws IOException {
     DurableFiles.moveAtomically(resolvePath(sourceName), resolvePath(targetName));

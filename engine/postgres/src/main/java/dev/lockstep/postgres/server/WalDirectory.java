@@ -2,11 +2,18 @@ package dev.lockstep.postgres.server;
 
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.core.recovery.Timeline;
+import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Base64;
@@ -87,6 +94,37 @@ public final class WalDirectory {
   public boolean hasHistoryFiles(long first, long last) {
     return LongStream.rangeClosed(first, last)
         .allMatch(timeline -> Files.exists(directory.resolvePath(formatHistoryName(timeline))));
+  }
+
+  /**
+   * Copies the flushed WAL of a running server from {@code startLsn} to {@code endLsn}, which lie
+   * in one segment.
+   *
+   * @throws NoSuchFileException if the server has removed that segment, also during the copy
+   */
+  public void copyRange(Timeline timeline, long startLsn, long endLsn, OutputStream output)
+      throws IOException {
+    Path segment = resolveSegment(timeline, startLsn);
+    try (FileChannel input = FileChannel.open(segment)) {
+      WritableByteChannel channel = Channels.newChannel(output);
+      for (long lsn = startLsn; lsn < endLsn; ) {
+        long byteCount = input.transferTo(lsn % timeline.segmentBytes(), endLsn - lsn, channel);
+        if (byteCount == 0) {
+          throw new EOFException(segment + " ends before " + new WalPosition(timeline.term(), lsn));
+        }
+        lsn += byteCount;
+      }
+    }
+    // The server renames a segment before it overwrites it.
+    if (!Files.exists(segment)) {
+      throw new NoSuchFileException(segment.toString());
+    }
+  }
+
+  /** Returns the file that contains {@code lsn} of {@code timeline}. It need not exist. */
+  public Path resolveSegment(Timeline timeline, long lsn) {
+    return directory.resolvePath(
+        formatSegmentName(timeline.getSegmentTerm(lsn), lsn, timeline.segmentBytes()));
   }
 
   /** Returns the total size of the files. Thread-safe. */
@@ -280,11 +318,11 @@ public final class WalDirectory {
         + Long.parseLong(segmentName, 16, 24, 16) * segmentBytes;
   }
 
-  private static String formatHistoryName(long timeline) {
+  static String formatHistoryName(long timeline) {
     return WAL + "%08X.history".formatted(timeline);
   }
 
-  private static String formatSegmentName(long timeline, long lsn, long segmentBytes) {
+  static String formatSegmentName(long timeline, long lsn, long segmentBytes) {
     return WAL + "%08X%08X%08X".formatted(timeline, lsn >>> 32, (lsn & 0xFFFFFFFFL) / segmentBytes);
   }
 }

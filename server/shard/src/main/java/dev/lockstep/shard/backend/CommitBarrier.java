@@ -20,9 +20,7 @@ public final class CommitBarrier {
   /** Waits for the end of a pause. The caller then commits and calls {@link #exitCommit}. */
   synchronized void enterCommit() throws InterruptedIOException {
     try {
-      while (isPaused()) {
-        awaitNotification();
-      }
+      awaitResumption();
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while commits were paused");
@@ -36,6 +34,13 @@ public final class CommitBarrier {
   synchronized void exitCommit() {
     if (--runningCommitCount == 0 && (pauseId != null || refusesCommits)) {
       notifyAll();
+    }
+  }
+
+  /** Waits for the end of a pause, without delaying the start of the next one. */
+  public synchronized void awaitResumption() throws InterruptedException {
+    while (isPaused()) {
+      awaitNotification();
     }
   }
 

@@ -172,7 +172,7 @@ public final class DataService implements AutoCloseable {
     }
   }
 
-  private void runMaintenance() throws SQLException {
+  private void runMaintenance() throws SQLException, InterruptedException {
     sessions.expireSilentSessions(MAINTENANCE_INTERVAL);
     resources.runMaintenance();
   }

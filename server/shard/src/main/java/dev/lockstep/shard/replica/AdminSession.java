@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * A superuser connection to the local server that reconnects after a failure. One thread uses it;
  * any thread may read its delay.
  */
-final class AdminSession implements AutoCloseable {
+public final class AdminSession implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AdminSession.class);
   private static final int MAX_QUERY_ATTEMPTS = 100;
 
@@ -27,13 +27,14 @@ final class AdminSession implements AutoCloseable {
   private volatile @Nullable Long unansweredSinceNanos;
 
   /** Creates a session whose socket reads fail after {@code timeout}, or never if it is zero. */
-  AdminSession(PostgresServer server, Duration timeout) {
+  public AdminSession(PostgresServer server, Duration timeout) {
     this.server = server;
     this.timeout = timeout;
   }
 
   /** Repeats a query that recovery cancels, which a lagging standby does without any delay. */
-  <T> T queryOne(String sql, Jdbc.RowMapper<T> mapper, Object... parameters) throws SQLException {
+  public <T> T queryOne(String sql, Jdbc.RowMapper<T> mapper, Object... parameters)
+      throws SQLException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return callWithConnection(open -> Jdbc.queryOne(open, sql, mapper, parameters));
@@ -46,7 +47,7 @@ final class AdminSession implements AutoCloseable {
     }
   }
 
-  void execute(String sql) throws SQLException {
+  public void execute(String sql) throws SQLException {
     callWithConnection(
         open -> {
           Jdbc.execute(open, sql);

@@ -180,7 +180,7 @@ public final class HostedReplicas implements AutoCloseable {
         isolation.isIsolated());
   }
 
-  private ShardReplica getReplica(int shardId) {
+  public ShardReplica getReplica(int shardId) {
     ShardReplica replica = replicas.get(shardId);
     if (replica == null) {
       throw new RequestDeclinedException("this node hosts no replica of shard " + shardId);

@@ -6,6 +6,7 @@ import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.rpc.RequestDeclinedException;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -82,6 +83,10 @@ public final class ShardReplica implements AutoCloseable {
         ? current.getStatus()
         : environment.createStatus(
             0, ReplicaState.STARTING, null, false, 0, 0, "waiting for the metadata");
+  }
+
+  public PostgresServer getServer() {
+    return environment.server();
   }
 
   boolean isReplaceablePrimary() {

@@ -15,7 +15,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's replication slots, and its decision on how each standby joins. Thread-safe. */
-final class StandbyRegistry {
+public final class StandbyRegistry {
   /** Less than a segment. A standby with a longer incomplete record restarts to discard it. */
   private static final long MAX_DISCARDED_BYTES = 2L << 20;
 
@@ -170,7 +170,7 @@ final class StandbyRegistry {
   }
 
   /** Creates a slot, or replaces one that exceeded max_slot_wal_keep_size. */
-  private static void createSlot(AdminSession session, String slotName) throws SQLException {
+  public static void createSlot(AdminSession session, String slotName) throws SQLException {
     session.execute(
         """
         SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots

@@ -36,7 +36,7 @@ final class VoterRole extends ReplicaRole {
       @Nullable String abstentionReason) {
     super(environment, placement);
     this.abstentionReason = abstentionReason;
-    this.wasCaughtUp = wasCaughtUp;
+    this.wasCaughtUp = wasCaughtUp && placement.findRestoreId().isEmpty();
   }
 
   @Override
@@ -45,6 +45,11 @@ final class VoterRole extends ReplicaRole {
       setProblem(abstentionReason + ", so it abstains for " + ABSTENTION_MILLIS + " ms");
       abstentionReason = null;
       sleepUnlessStopped(ABSTENTION_MILLIS);
+    }
+    if (placement.findRestoreId().filter(server.getRestoreStaging()::isStaged).isPresent()) {
+      environment.fingerprint().invalidateFingerprint();
+      server.stopImmediately();
+      server.getRestoreStaging().installData();
     }
     position = StandbyDetacher.detachServer(environment);
     detached = true;

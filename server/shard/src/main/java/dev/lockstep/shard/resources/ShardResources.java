@@ -107,7 +107,7 @@ public final class ShardResources implements AutoCloseable {
             shardId, login.withUser(RoutineRole.COMMITTING_LOGIN), gate, ROUTINE_CONNECTIONS);
     undeclaredTableCheck = new UndeclaredTableCheck(catalogPool, authority);
     accessGuard = primary.isExternal() ? new IndirectAccessGuard(catalogPool, authority) : null;
-    decisions = new DecisionStore(primary);
+    decisions = new DecisionStore(primary, admission.getCommitBarrier());
     PeerShards peers = new PeerShards(node);
     resolver =
         new PreparedTransactionResolver(peers, primary, commits, authority::isChangeCommitted);
@@ -116,7 +116,7 @@ public final class ShardResources implements AutoCloseable {
     collector.start();
   }
 
-  public void runMaintenance() throws SQLException {
+  public void runMaintenance() throws SQLException, InterruptedException {
     sessionPool.closeIdleConnections();
     batchPool.closeIdleConnections();
     catalogPool.closeIdleConnections();

@@ -4,6 +4,7 @@ import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.shard.backend.CommitBarrier;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.GlobalTransactionId;
@@ -59,12 +60,14 @@ public final class DecisionStore {
   private static final int MAX_SCANNED_RECORDS = 20_000;
 
   private final PrimaryContext primary;
+  private final CommitBarrier barrier;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
   private final AtomicBoolean recordWritten = new AtomicBoolean();
   private final Queue<String> obsoleteHashes = new ConcurrentLinkedQueue<>();
 
-  public DecisionStore(PrimaryContext primary) {
+  public DecisionStore(PrimaryContext primary, CommitBarrier barrier) {
     this.primary = primary;
+    this.barrier = barrier;
   }
 
   public static void createSchema(Connection connection) throws SQLException {
@@ -209,7 +212,7 @@ public final class DecisionStore {
     obsoleteHashes.add(globalId.tokenHash());
   }
 
-  public void deleteObsoleteRecords() throws SQLException {
+  public void deleteObsoleteRecords() throws SQLException, InterruptedException {
     List<String> hashes = new ArrayList<>();
     for (String hash = obsoleteHashes.poll(); hash != null; hash = obsoleteHashes.poll()) {
       hashes.add(hash);
@@ -217,8 +220,11 @@ public final class DecisionStore {
     deleteRecords(hashes);
   }
 
-  void deleteRecords(Collection<String> tokenHashes) throws SQLException {
+  void deleteRecords(Collection<String> tokenHashes) throws SQLException, InterruptedException {
     if (!tokenHashes.isEmpty()) {
+      // A restore point can contain a prepared transaction that commits during the point's pause.
+      // It must then contain the record too.
+      barrier.awaitResumption();
       callWithConnection(
           connection ->
               Jdbc.update(

@@ -1,0 +1,237 @@
+package dev.lockstep.metadata;
+
+import dev.lockstep.client.repository.Repository;
+import dev.lockstep.client.repository.RepositoryJobs;
+import dev.lockstep.client.repository.RepositoryMethods;
+import dev.lockstep.client.repository.RepositoryMethods.ArchiveState;
+import dev.lockstep.client.repository.RepositoryMethods.ShardRequest;
+import dev.lockstep.core.metadata.MetadataSnapshot;
+import dev.lockstep.core.metadata.RestorePointRules;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.Topology;
+import dev.lockstep.core.recovery.RestorePoint;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RpcClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The rounds of one metadata leader for one repository. A round records a restore point, makes the
+ * primaries archive their WAL, and starts the base backups without which a shard is not restorable.
+ * One thread runs the rounds; the accessors are thread-safe.
+ */
+final class RepositoryDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(RepositoryDriver.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration MIN_PAUSE_TIMEOUT = Duration.ofMillis(100);
+  private static final int MAX_TIMEOUT_FACTOR = 4;
+  private static final int MAX_RECENT_POINTS = 100;
+
+  /** Longer than an archiver needs to notice a new backup. */
+  private static final Duration BACKUP_RETRY_DELAY = Duration.ofSeconds(30);
+
+  private final NodeContext context;
+  private final RpcClient rpc;
+  private final String location;
+  private final Supplier<MetadataSnapshot> currentMetadata;
+  private final Deque<RestorePoint> recentPoints = new ArrayDeque<>();
+  private final Map<Integer, Thread> backupThreads = new TreeMap<>();
+  private final Map<Integer, String> backupFailures = new ConcurrentHashMap<>();
+  private @Nullable MetadataSnapshot storedMetadata;
+  private String storedMetadataId = "";
+  private int failedPauseCount;
+  private volatile List<String> problems = List.of();
+  private volatile long restorableMillis = System.currentTimeMillis();
+  private volatile Duration pauseDuration = Duration.ZERO;
+
+  /** {@code currentMetadata} is a linearizable read. */
+  RepositoryDriver(
+      NodeContext context, String location, Supplier<MetadataSnapshot> currentMetadata) {
+    this.context = context;
+    this.rpc = context.rpcClient();
+    this.location = location;
+    this.currentMetadata = currentMetadata;
+  }
+
+  String getLocation() {
+    return location;
+  }
+
+  List<String> getProblems() {
+    return problems;
+  }
+
+  /** Returns the time of the last point that is known to be restorable, or of this one's start. */
+  long getRestorableMillis() {
+    return restorableMillis;
+  }
+
+  Duration getPauseDuration() {
+    return pauseDuration;
+  }
+
+  /** Returns false if an obstacle that pauses no commit has prevented the point. */
+  boolean runRound() throws InterruptedException {
+    MetadataSnapshot metadata = currentMetadata.get();
+    rpc.applyMembership(metadata.membership());
+    List<ShardPlacement> shards =
+        new Topology(metadata.placements(), metadata.membership()).listRunningShards();
+    List<String> found = new ArrayList<>();
+    Map<Integer, ArchiveState> states = readStates(shards, found);
+    recentPoints.reversed().stream()
+        .filter(point -> isArchived(point, states))
+        .findFirst()
+        .ifPresent(point -> restorableMillis = point.timeMillis());
+    boolean attempted = false;
+    try {
+      Optional<String> obstacle = RestorePointRules.findObstacle(metadata);
+      obstacle.ifPresent(reason -> found.add("no restore point: " + reason));
+      if (obstacle.isEmpty()
+          && states.values().stream().filter(ArchiveState::continuesArchive).count()
+              == shards.size()) {
+        attempted = true;
+        recordPoint(metadata, shards);
+      }
+    } catch (IOException failure) {
+      // The storage that returns can be an older copy.
+      storedMetadata = null;
+      found.add("no restore point: " + Repository.describeFailure(failure));
+    }
+    shards.forEach(shard -> continueArchiving(shard, states.get(shard.shardId())));
+    if (!found.isEmpty() && !found.equals(problems)) {
+      LOG.info("repository {}: {}", location, String.join("; ", found));
+    }
+    problems = List.copyOf(found);
+    return attempted;
+  }
+
+  /** Returns the states of the primaries that answer, and adds to {@code found}. */
+  private Map<Integer, ArchiveState> readStates(List<ShardPlacement> shards, List<String> found) {
+    Map<Integer, CompletableFuture<ArchiveState>> calls = new TreeMap<>();
+    for (ShardPlacement shard : shards) {
+      calls.put(
+          shard.shardId(),
+          shard.primary() == null
+              ? CompletableFuture.failedFuture(new IOException("it has no primary"))
+              : rpc.callAsync(
+                  shard.primary(),
+                  RepositoryMethods.GET_ARCHIVE_STATE,
+                  new ShardRequest(shard.shardId(), location),
+                  CALL_TIMEOUT));
+    }
+    Map<Integer, ArchiveState> states = new TreeMap<>();
+    calls.forEach(
+        (shardId, call) -> {
+          String problem =
+              call.handle((_, failure) -> failure == null ? null : failure.getMessage()).join();
+          if (!call.isCompletedExceptionally()) {
+            ArchiveState state = call.join();
+            states.put(shardId, state);
+            problem =
+                state.lacksBackup()
+                    ? backupFailures.getOrDefault(shardId, "it awaits a base backup")
+                    : state.problem();
+          }
+          if (problem != null) {
+            found.add("shard " + shardId + ": " + problem);
+          }
+        });
+    return states;
+  }
+
+  private static boolean isArchived(RestorePoint point, Map<Integer, ArchiveState> states) {
+    return point.positions().entrySet().stream()
+        .allMatch(
+            shard -> {
+              ArchiveState state = states.get(shard.getKey());
+              return state != null
+                  && state.problem() == null
+                  && !state.lacksBackup()
+                  && state.archivedLsn() >= shard.getValue().lsn();
+            });
+  }
+
+  private void recordPoint(MetadataSnapshot before, List<ShardPlacement> shards)
+      throws IOException, InterruptedException {
+    Repository repository = Repository.openOwned(location, context.cluster().clusterId());
+    Map<Integer, String> primaries = new TreeMap<>();
+    shards.forEach(
+        shard -> primaries.put(shard.shardId(), Objects.requireNonNull(shard.primary())));
+    Duration timeout =
+        MIN_PAUSE_TIMEOUT.multipliedBy(Math.min(++failedPauseCount, MAX_TIMEOUT_FACTOR));
+    CommitPause.Result pause = new CommitPause(rpc, primaries).markPositions(location, timeout);
+    failedPauseCount = 0;
+    pauseDuration = pause.duration();
+    MetadataSnapshot after = currentMetadata.get();
+    Optional<String> obstacle = RestorePointRules.findObstacle(before, after);
+    if (obstacle.isPresent()) {
+      throw new IOException(obstacle.get());
+    }
+    MetadataSnapshot durable = RestorePointRules.removeTransientState(after);
+    if (!durable.equals(storedMetadata)) {
+      storedMetadataId = repository.writeMetadata(pause.timeMillis(), durable);
+      storedMetadata = durable;
+    }
+    RestorePoint point = new RestorePoint(pause.timeMillis(), storedMetadataId, pause.positions());
+    repository.writePoint(point);
+    recentPoints.addLast(point);
+    if (recentPoints.size() > MAX_RECENT_POINTS) {
+      recentPoints.removeFirst();
+    }
+  }
+
+  /** Does not wait for the calls: the next round reads their effect, and repeats them. */
+  private void continueArchiving(ShardPlacement shard, @Nullable ArchiveState state) {
+    int shardId = shard.shardId();
+    if (state == null || shard.primary() == null) {
+      return;
+    }
+    var _ =
+        rpc.callAsync(
+            shard.primary(),
+            RepositoryMethods.START_ARCHIVING,
+            new ShardRequest(shardId, location),
+            CALL_TIMEOUT);
+    for (String standby : shard.listStandbys()) {
+      var _ =
+          rpc.callAsync(
+              standby,
+              RepositoryMethods.RETAIN_WAL,
+              new RepositoryMethods.RetainRequest(shardId, state.archivedLsn()),
+              CALL_TIMEOUT);
+    }
+    Thread backup = backupThreads.get(shardId);
+    if (state.lacksBackup() && (backup == null || !backup.isAlive())) {
+      backupThreads.put(shardId, Thread.startVirtualThread(() -> takeBackup(shard)));
+    }
+  }
+
+  private void takeBackup(ShardPlacement shard) {
+    try {
+      // The next leader joins a running backup, because it uses the same job id.
+      var _ = new RepositoryJobs(rpc).takeBackup(shard, location, "automatic " + location);
+      backupFailures.remove(shard.shardId());
+    } catch (IOException failure) {
+      backupFailures.put(shard.shardId(), Repository.describeFailure(failure));
+    }
+    try {
+      Thread.sleep(BACKUP_RETRY_DELAY);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

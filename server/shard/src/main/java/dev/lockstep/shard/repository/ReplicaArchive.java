@@ -1,0 +1,175 @@
+package dev.lockstep.shard.repository;
+
+import dev.lockstep.client.repository.Repository;
+import dev.lockstep.client.repository.RepositoryMethods.ArchiveState;
+import dev.lockstep.client.repository.RepositoryMethods.BackupRequest;
+import dev.lockstep.client.repository.RepositoryMethods.JobState;
+import dev.lockstep.client.repository.RepositoryMethods.StageRequest;
+import dev.lockstep.client.repository.ShardArchive;
+import dev.lockstep.core.failover.ReplicaState;
+import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.core.recovery.BaseBackup;
+import dev.lockstep.core.recovery.WalCoverage;
+import dev.lockstep.core.recovery.WalRange;
+import dev.lockstep.postgres.server.BaseBackupStream;
+import dev.lockstep.postgres.server.PostgresServer;
+import dev.lockstep.postgres.server.RestoreStaging;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.shard.replica.AdminSession;
+import dev.lockstep.shard.replica.ShardReplica;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.sql.SQLException;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The work of one local replica for a repository. Thread-safe. */
+final class ReplicaArchive {
+  private final NodeContext context;
+  private final int shardId;
+  private final ShardReplica replica;
+  private final PostgresServer server;
+  private final JobSlot backups;
+  private final JobSlot restores;
+
+  /** Stays connected, because a login would lengthen the pause of a restore point. */
+  private final AdminSession session;
+
+  private @Nullable WalArchiver archiver;
+
+  ReplicaArchive(NodeContext context, int shardId, ShardReplica replica) {
+    this.context = context;
+    this.shardId = shardId;
+    this.replica = replica;
+    this.server = replica.getServer();
+    this.backups = new JobSlot("base-backup-" + shardId);
+    this.restores = new JobSlot("restore-" + shardId);
+    this.session = new AdminSession(server, WalArchiver.QUERY_TIMEOUT);
+  }
+
+  synchronized ArchiveState getArchiveState(String location) throws SQLException {
+    WalArchiver current = getArchiver(location);
+    // Prepares the session for markPoint.
+    session.execute("SELECT");
+    return current.getState();
+  }
+
+  synchronized void startArchiving(String location) {
+    getArchiver(location).requestPass();
+  }
+
+  synchronized void retainWal(long archivedLsn) throws SQLException {
+    if (replica.getStatus().state() == ReplicaState.STREAMING) {
+      WalArchiver.retainWal(session, archivedLsn);
+    }
+  }
+
+  synchronized WalPosition markPoint() throws SQLException {
+    long term = getPrimaryTerm();
+    return new WalPosition(
+        term,
+        session.queryOne(
+            "SELECT pg_create_restore_point('lockstep') - '0/0'", row -> row.getLong(1)));
+  }
+
+  JobState pollBackup(BackupRequest request) throws InterruptedException {
+    return backups.pollJob(request.jobId(), () -> takeBackup(request.location()));
+  }
+
+  JobState pollRestore(StageRequest request) throws InterruptedException {
+    return restores.pollJob(request.restoreId(), () -> stageRestore(request));
+  }
+
+  void discardRestore() throws IOException, InterruptedException {
+    restores.cancelJob();
+    server.getRestoreStaging().discardData();
+  }
+
+  private WalArchiver getArchiver(String location) {
+    long term = getPrimaryTerm();
+    if (archiver == null || !archiver.isFor(term, location)) {
+      archiver = new WalArchiver(server, shardId, term, location, context.cluster().clusterId());
+    }
+    return archiver;
+  }
+
+  private long getPrimaryTerm() {
+    ReplicaStatus status = replica.getStatus();
+    if (status.state() != ReplicaState.PRIMARY) {
+      throw new RequestDeclinedException("the replica of shard " + shardId + " is not the primary");
+    }
+    return status.term();
+  }
+
+  /** Returns the term in whose history all of the server's WAL lies. */
+  private long getCaughtUpTerm() throws IOException {
+    ReplicaStatus status = replica.getStatus();
+    if (!status.caughtUp()
+        || (status.state() != ReplicaState.PRIMARY && status.state() != ReplicaState.STREAMING)) {
+      throw new IOException("the replica has not caught up; its state is " + status.state());
+    }
+    return status.term();
+  }
+
+  private void takeBackup(String location) throws IOException, SQLException, InterruptedException {
+    var _ = getCaughtUpTerm();
+    ShardArchive archive =
+        Repository.openOwned(location, context.cluster().clusterId()).getShard(shardId);
+    String backupId = UUID.randomUUID().toString();
+    AtomicLong startLsn = new AtomicLong();
+    // The term that is read afterwards applies only if no rewind or clone has replaced the data.
+    try (AdminSession backupSession = new AdminSession(server, WalArchiver.QUERY_TIMEOUT);
+        BaseBackupStream stream = server.openBaseBackup()) {
+      String startTimeQuery = "SELECT pg_postmaster_start_time()::text";
+      String serverStartTime = backupSession.queryOne(startTimeQuery, row -> row.getString(1));
+      long byteCount =
+          archive.writeBackupData(backupId, output -> startLsn.set(stream.copyArchive(output)));
+      long endLsn =
+          backupSession.queryOne(
+              """
+              SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn()
+                ELSE pg_current_wal_flush_lsn() END - '0/0'
+              """,
+              row -> row.getLong(1));
+      long term = getCaughtUpTerm();
+      if (!serverStartTime.equals(
+          backupSession.queryOne(startTimeQuery, row -> row.getString(1)))) {
+        throw new IOException("PostgreSQL restarted during the backup");
+      }
+      archive.writeBackup(
+          new BaseBackup(
+              backupId,
+              context.node().name(),
+              System.currentTimeMillis(),
+              new WalRange(term, startLsn.get(), endLsn),
+              byteCount));
+    } catch (IOException | SQLException failure) {
+      archive.deleteBackup(backupId);
+      throw failure;
+    }
+  }
+
+  private void stageRestore(StageRequest request) throws IOException, InterruptedException {
+    WalPosition position = request.position();
+    ShardArchive archive = Repository.open(request.location()).getShard(shardId);
+    BaseBackup backup = archive.selectBackup(position);
+    WalCoverage coverage = archive.readCoverage(position.term());
+    RestoreStaging staging = server.getRestoreStaging();
+    try (InputStream data = archive.openBackupData(backup.backupId())) {
+      staging.extractBackup(data);
+    }
+    for (WalRange chunk : coverage.listChunks(coverage.getReplayStartLsn(backup), position.lsn())) {
+      try (InputStream wal = archive.openChunk(chunk)) {
+        long endLsn = Math.min(coverage.getUsableEndLsn(chunk), position.lsn());
+        staging.writeWal(coverage.getTimeline(), chunk.startLsn(), endLsn, wal);
+        // The checksum follows the last byte.
+        wal.transferTo(OutputStream.nullOutputStream());
+      }
+    }
+    staging.completeStaging(request.restoreId(), coverage.getTimeline(), position.lsn());
+  }
+}
