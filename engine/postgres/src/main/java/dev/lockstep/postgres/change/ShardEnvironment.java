@@ -4,6 +4,7 @@ import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.change.throttle.BulkGrant;
 import dev.lockstep.postgres.change.throttle.HostScheduler;
 import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -15,6 +16,9 @@ public interface ShardEnvironment extends ConnectionSource {
    * unknown.
    */
   long getFreeDiskBytes();
+
+  /** Returns a directory on the node's data disk, for large temporary files. */
+  Path getSpoolDirectory();
 
   /** Names the node that determines {@link #getFreeDiskBytes}, for messages. */
   default String getFullestNodeName() {

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.change.throttle.HostScheduler;
 import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -20,6 +21,11 @@ public final class LocalShardEnvironment implements ShardEnvironment {
   public LocalShardEnvironment(ConnectionSource login) {
     this.login = login;
     hostScheduler.addMonitor(0, latencyMonitor);
+  }
+
+  @Override
+  public Path getSpoolDirectory() {
+    return Path.of(System.getProperty("java.io.tmpdir"));
   }
 
   @Override

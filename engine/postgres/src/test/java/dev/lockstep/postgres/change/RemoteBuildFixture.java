@@ -111,6 +111,16 @@ final class RemoteBuildFixture implements PeerServers {
   }
 
   @Override
+  public ShardServers describeServers(int shardId) {
+    return new ShardServers(4, List.of());
+  }
+
+  @Override
+  public Connection openStandbyConnection(int shardId, String standbyName) throws SQLException {
+    throw new SQLException("the source has no standby " + standbyName);
+  }
+
+  @Override
   public Connection openConnection(int shardId) throws SQLException {
     return table.getEnvironment().openConnection();
   }

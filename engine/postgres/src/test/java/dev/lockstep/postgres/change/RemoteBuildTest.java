@@ -91,7 +91,7 @@ class RemoteBuildTest {
     }
   }
 
-  /** A range has 100,000 keys. */
+  /** The larger tables have several chunks of blocks. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

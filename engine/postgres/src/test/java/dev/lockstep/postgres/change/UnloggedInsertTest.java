@@ -247,7 +247,7 @@ class UnloggedInsertTest {
     table.executeIn("public", addToOneRow.formatted(1));
     change = table.reopenChange();
     change.startBuild();
-    assertThat(waitForFailure(change).message()).contains("verification failed", "has 50000 rows");
+    assertThat(waitForFailure(change).message()).contains("verification failed", "unchanged rows");
     change.close();
     table.executeIn("public", addToOneRow.formatted(-1));
 

@@ -146,6 +146,7 @@ public final class ControlService implements PrimaryLifecycle {
             standbyGrants,
             new StandbyLagMonitor(),
             createDiskSampler(primaryContext),
+            context.dataDirectory(),
             dataServer);
     StateStore store = new StateStore(environment);
     MovePeers peers = new MovePeers(context, primaryContext, metadata);

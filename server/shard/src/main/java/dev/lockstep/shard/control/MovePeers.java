@@ -7,10 +7,13 @@ import dev.lockstep.client.ShardClient;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Topology;
 import dev.lockstep.postgres.change.PeerServers;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.NodeHealth;
+import dev.lockstep.rpc.RpcException;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.replica.PeerLogins;
 import java.sql.Connection;
@@ -26,6 +29,17 @@ final class MovePeers implements PeerServers, AutoCloseable {
   private static final Duration TOPOLOGY_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Map<String, String> DRIVER_TIMEOUTS =
       Map.of("connectTimeout", "3", "socketTimeout", "20");
+
+  /** Another server repeats a standby's read, so that times out early. */
+  private static final Map<String, String> STANDBY_DRIVER_TIMEOUTS =
+      Map.of("connectTimeout", "1", "socketTimeout", "2");
+
+  private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(5);
+
+  @FunctionalInterface
+  private interface ShardCall<T> {
+    T callShard() throws SQLException;
+  }
 
   private record Replica(int shardId, String nodeName) {}
 
@@ -95,19 +109,57 @@ final class MovePeers implements PeerServers, AutoCloseable {
 
   @Override
   public Connection openConnection(int shardId) throws SQLException {
+    return callShard(
+        shardId,
+        () -> {
+          String nodeName = getPrimaryName(cache.refreshTopology().getShard(shardId));
+          Connection connection = connectToNode(shardId, nodeName, DRIVER_TIMEOUTS);
+          openConnections.put(connection, new Replica(shardId, nodeName));
+          return connection;
+        });
+  }
+
+  /** Answers from the topology that is polled while a connection is open. */
+  @Override
+  public ShardServers describeServers(int shardId) throws SQLException {
+    return callShard(
+        shardId,
+        () -> {
+          ShardPlacement placement = cache.getTopology().getShard(shardId);
+          String nodeName = getPrimaryName(placement);
+          return new ShardServers(
+              node.rpcClient()
+                  .call(nodeName, NodeHealth.METHOD, nodeName, HEALTH_TIMEOUT)
+                  .processorCount(),
+              placement.listStandbys());
+        });
+  }
+
+  @Override
+  public Connection openStandbyConnection(int shardId, String standbyName) throws SQLException {
+    return connectToNode(shardId, standbyName, STANDBY_DRIVER_TIMEOUTS);
+  }
+
+  private static String getPrimaryName(ShardPlacement placement) throws SQLException {
+    String nodeName = placement.primary();
+    if (nodeName == null) {
+      throw new SQLException("it has no primary");
+    }
+    return nodeName;
+  }
+
+  private Connection connectToNode(int shardId, String nodeName, Map<String, String> timeouts)
+      throws SQLException {
+    NodeConfig peer = node.cluster().getNode(nodeName);
+    return new PeerLogins(node.credentials())
+        .getAgentLogin(peer.host(), peer.getPostgresPort(shardId))
+        .openConnection(timeouts);
+  }
+
+  private static <T> T callShard(int shardId, ShardCall<T> call) throws SQLException {
     try {
-      String nodeName = cache.refreshTopology().getShard(shardId).primary();
-      if (nodeName == null) {
-        throw new SQLException("it has no primary");
-      }
-      NodeConfig peer = node.cluster().getNode(nodeName);
-      Connection connection =
-          new PeerLogins(node.credentials())
-              .getAgentLogin(peer.host(), peer.getPostgresPort(shardId))
-              .openConnection(DRIVER_TIMEOUTS);
-      openConnections.put(connection, new Replica(shardId, nodeName));
-      return connection;
-    } catch (SQLException | MetadataUnavailableException failure) {
+      return call.callShard();
+    } catch (SQLException | MetadataUnavailableException | RpcException failure) {
       throw new SQLException(
           "cannot connect to shard " + shardId + ": " + failure.getMessage(),
           SqlState.UNABLE_TO_ESTABLISH_CONNECTION,

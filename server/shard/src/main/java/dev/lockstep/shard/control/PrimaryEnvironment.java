@@ -9,6 +9,7 @@ import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.replica.StandbyLagMonitor;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
@@ -24,6 +25,7 @@ record PrimaryEnvironment(
     StandbyGrants standbyGrants,
     StandbyLagMonitor lagMonitor,
     LongSupplier localFreeBytes,
+    Path spoolDirectory,
     DataServer dataServer)
     implements ShardEnvironment {
   @Override
@@ -52,6 +54,11 @@ record PrimaryEnvironment(
     return primary.replication().readStandbyFreeBytes().entrySet().stream()
         .min(Map.Entry.comparingByValue())
         .filter(standby -> standby.getValue() < getLocalFreeBytes());
+  }
+
+  @Override
+  public Path getSpoolDirectory() {
+    return spoolDirectory;
   }
 
   long getLocalFreeBytes() {

@@ -318,17 +318,17 @@ final class PartitionBuild {
   private void catchUpAndVerify(PartitionCheckpoint checkpoint)
       throws SQLException, InterruptedException {
     IncrementalBuild incremental = new IncrementalBuild(context, checkpoint, replayer);
-    boolean verifiesRanges = requiresShortSnapshots(checkpoint);
-    if (verifiesRanges || incremental.hasUncopiedBlocks()) {
+    boolean verifiesBlocks = requiresShortSnapshots(checkpoint);
+    if (verifiesBlocks || incremental.hasUncopiedBlocks()) {
       phase = PartitionPhase.COPYING;
       incremental.copyBlocks(copiedRowCount);
       phase = PartitionPhase.CATCHING_UP;
       replayer.catchUp();
       incremental.vacuumShadow();
     }
-    if (verifiesRanges) {
+    if (verifiesBlocks) {
       phase = PartitionPhase.VERIFYING;
-      incremental.verifyRanges();
+      incremental.verifyBlocks();
       return;
     }
     verified =

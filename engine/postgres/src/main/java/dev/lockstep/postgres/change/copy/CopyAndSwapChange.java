@@ -534,6 +534,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
             throttle,
             mapping,
             new CopyStreams(throttle),
+            environment.getSpoolDirectory(),
             new AtomicReference<>()),
         failures,
         new SuspendedPartitions(new PartitionScanner(layout, intent.plan(), connections, throttle)),

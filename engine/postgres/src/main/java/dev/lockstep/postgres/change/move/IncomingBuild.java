@@ -4,18 +4,19 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
+import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.build.context.BuildFailures;
+import dev.lockstep.postgres.change.build.context.LocalRowSource;
 import dev.lockstep.postgres.change.build.copy.BlockStream;
+import dev.lockstep.postgres.change.build.verify.BlockVerifier;
 import dev.lockstep.postgres.change.move.IncomingState.Checkpoint;
 import dev.lockstep.postgres.change.move.RemoteReplay.Round;
 import dev.lockstep.postgres.change.move.SourcePartition.Capture;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -39,7 +40,6 @@ final class IncomingBuild {
   private static final Duration DRAIN_INTERVAL = Duration.ofSeconds(1);
 
   private static final long BUSY_ROUND_ROW_COUNT = 500;
-  private static final long BUSY_BYTES_PER_SECOND = 1 << 20;
 
   /** A handoff lasts about as long as a round. */
   private static final Duration MAX_READY_ROUND_TIME = Duration.ofMillis(400);
@@ -126,7 +126,7 @@ final class IncomingBuild {
   private Capture readCapture() throws SQLException, InterruptedException {
     return context
         .source()
-        .connections()
+        .getPrimary()
         .callWithConnection(
             connection -> {
               Capture capture = context.source().readCapture(connection);
@@ -159,7 +159,7 @@ final class IncomingBuild {
           (readCapture().blockCount() - replay.getCapture().blockCount()) * BlockStream.BLOCK_BYTES;
       growthBytesPerSecond = grownBytes / Math.max(1, (System.nanoTime() - startNanos) / 1e9);
       if (!copier.tryCopyBlocks()) {
-        Thread.sleep(getBulkReadDelay());
+        Thread.sleep(BUSY_INTERVAL);
       }
     }
     if (replay.getCheckpoint().phase() == PartitionPhase.INDEXING) {
@@ -178,34 +178,56 @@ final class IncomingBuild {
 
   private void verifyPartition(RemoteReplay replay) throws SQLException, InterruptedException {
     setPhase(PartitionPhase.CATCHING_UP);
-    RemoteVerifier verifier = new RemoteVerifier(context);
-    AtomicBoolean caughtUp = new AtomicBoolean();
-    ParallelTasks.runTasks(
-        2,
-        index -> {
-          while (!verifier.isFinished()) {
-            if (index == 0) {
-              // Equal rows prove nothing about later inserts unless those are logged or in the
-              // tail.
-              boolean capturesAll =
-                  replay.advanceWatermark() >= replay.getCheckpoint().startBlock();
-              Round round = replay.runRound(capturesAll ? verifier::offerSnapshot : _ -> {});
-              caughtUp.set(capturesAll && round.complete());
-              verifier.awaitRequest(getDelay(round));
-            } else if (caughtUp.get()
-                && !context.throttle().isPaused()
-                && context.source().tryBulkRead(verifier::verifyRanges)) {
-              setPhase(PartitionPhase.VERIFYING);
-            } else {
-              Thread.sleep(getBulkReadDelay());
-            }
-          }
-        });
+    MoveTemplate template = context.source().template();
+    BlockVerifier.verifyPartition(
+        new BlockVerifier.Tables(
+            replay.getCapture().tables(),
+            context.getTable(),
+            template.locator(),
+            template.verified(),
+            template.rowHash()),
+        context.source().rows(),
+        new LocalRowSource(context.connections(), context.throttle()),
+        new VerificationReplay(replay),
+        context.spoolDirectory());
+    context.source().rows().closeIdleReaders();
   }
 
-  /** A growing partition asks more often, because its work increases while it waits. */
-  private Duration getBulkReadDelay() {
-    return growthBytesPerSecond > BUSY_BYTES_PER_SECOND ? BUSY_INTERVAL : IDLE_INTERVAL;
+  private final class VerificationReplay implements BlockVerifier.Replay {
+    private final RemoteReplay replay;
+
+    VerificationReplay(RemoteReplay replay) {
+      this.replay = replay;
+    }
+
+    @Override
+    public void runCompleteRound(BlockVerifier.SnapshotReader reader)
+        throws SQLException, InterruptedException {
+      while (true) {
+        // Equal rows prove nothing about later inserts unless those are logged or in the tail.
+        boolean capturesAll = replay.advanceWatermark() >= replay.getCheckpoint().startBlock();
+        Round round =
+            replay.runRound(
+                _ -> {},
+                source -> {
+                  if (capturesAll) {
+                    reader.readSnapshot(source, replay.getCheckpoint().startBlock());
+                  }
+                });
+        if (capturesAll && round.complete()) {
+          setPhase(PartitionPhase.VERIFYING);
+          return;
+        }
+        Thread.sleep(getDelay(round));
+      }
+    }
+
+    @Override
+    public Duration runRound(ChangeConnections.Action logReader)
+        throws SQLException, InterruptedException {
+      replay.advanceWatermark();
+      return getDelay(replay.runRound(logReader, _ -> {}));
+    }
   }
 
   private void followSource(RemoteReplay replay) throws SQLException, InterruptedException {
@@ -257,7 +279,7 @@ final class IncomingBuild {
         replay.advanceWatermark();
       }
       long startNanos = System.nanoTime();
-      Round round = replay.runRound(_ -> {});
+      Round round = replay.runRound();
       long endNanos = System.nanoTime();
       boolean ready = round.complete() && endNanos - startNanos <= MAX_READY_ROUND_TIME.toNanos();
       readyUntilNanos = endNanos + (ready ? MAX_READY_ROUND_AGE.toNanos() : 0);

@@ -4,6 +4,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.Throttle;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.function.BooleanSupplier;
 
@@ -18,6 +19,7 @@ record IncomingContext(
     IncomingState state,
     ChangeConnections connections,
     Throttle throttle,
+    Path spoolDirectory,
     BooleanSupplier replicationConfirmation) {
   Move getMove() {
     return source.move();

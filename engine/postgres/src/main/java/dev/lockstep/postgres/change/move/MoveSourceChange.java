@@ -26,6 +26,7 @@ import dev.lockstep.postgres.change.checkpoint.PartitionTables;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -141,8 +142,7 @@ public final class MoveSourceChange implements ChangeExecution {
             connections.callWithConnection(
                 connection -> TableIndexes.readKeyColumns(connection, layout.getLiveTable())));
     try {
-      for (PartitionTables partition :
-          connections.callWithConnection(outgoing::readTables).reversed()) {
+      for (PartitionTables partition : listBusiestFirst()) {
         long startNanos = System.nanoTime();
         startCapture(triggers, partition);
         long delayNanos = (System.nanoTime() - startNanos) * CAPTURE_DELAY_RATIO;
@@ -154,6 +154,14 @@ public final class MoveSourceChange implements ChangeExecution {
               "a moving partition was dropped", SqlState.SERIALIZATION_FAILURE, failure)
           : failure;
     }
+  }
+
+  /** The busiest partition, which the plan lists first, has the longest build. */
+  private List<PartitionTables> listBusiestFirst() throws SQLException, InterruptedException {
+    List<String> names = OutgoingPartitions.listMovedNames(intent);
+    return connections.callWithConnection(outgoing::readTables).stream()
+        .sorted(Comparator.comparingInt(partition -> names.indexOf(partition.name())))
+        .toList();
   }
 
   /** No insert is logged until the target raises the watermark. */

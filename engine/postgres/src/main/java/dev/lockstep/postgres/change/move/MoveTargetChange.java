@@ -23,6 +23,7 @@ import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.build.context.BuildFailures;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints;
 import dev.lockstep.postgres.change.cutover.ChangeCleanup;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
@@ -38,9 +40,8 @@ import java.util.function.BooleanSupplier;
  * attaches them in the swap.
  */
 public final class MoveTargetChange implements ChangeExecution {
-  /** Bound how long a paused or unreachable target holds a snapshot or a lock on its source. */
-  private static final Map<String, String> SOURCE_TIMEOUTS =
-      Map.of("idle_in_transaction_session_timeout", "20s", "tcp_user_timeout", "20s");
+  /** Bounds the memory of the chunks that all incoming partitions are reading. */
+  private static final int MAX_READ_COUNT = 8;
 
   private static final Duration CONNECTION_CLOSE_INTERVAL = Duration.ofMillis(100);
 
@@ -51,7 +52,9 @@ public final class MoveTargetChange implements ChangeExecution {
   private final TableLayout layout;
   private final IncomingState state;
   private final ChangeConnections connections;
-  private final Map<Integer, ChangeConnections> sourceConnections = new HashMap<>();
+  private final Map<Integer, SourceServers> sources = new HashMap<>();
+  private final Semaphore readPermits = new Semaphore(MAX_READ_COUNT, true);
+  private final Path spoolDirectory;
   private final Throttle throttle;
   private final BooleanSupplier replicationConfirmation;
   private final BuildFailures failures;
@@ -83,16 +86,11 @@ public final class MoveTargetChange implements ChangeExecution {
     this.replicationConfirmation = peers::confirmReplication;
     this.failures = new BuildFailures(intent);
     this.moves = intent.plan().listMoves(intent.shardId());
-    Map<String, String> sourceSettings = new HashMap<>(settings.values());
-    sourceSettings.putAll(SOURCE_TIMEOUTS);
+    this.spoolDirectory = environment.getSpoolDirectory();
     for (Move move : moves) {
-      sourceConnections.computeIfAbsent(
+      sources.computeIfAbsent(
           move.getSourceShardId(),
-          shardId ->
-              new ChangeConnections(
-                  () -> peers.openConnection(shardId),
-                  state.layout(),
-                  new SessionSettings(sourceSettings)));
+          shardId -> new SourceServers(peers, shardId, state.layout(), settings));
     }
     this.supervisor =
         Thread.ofVirtual()
@@ -147,15 +145,11 @@ public final class MoveTargetChange implements ChangeExecution {
     MoveTemplate template = connections.callWithConnection(state::readTemplate);
     try {
       for (Move move : moves) {
-        SourcePartition source =
-            new SourcePartition(
-                requireNonNull(sourceConnections.get(move.getSourceShardId())),
-                layout,
-                move,
-                template);
+        SourcePartition source = new SourcePartition(createRowSource(move), layout, move, template);
         IncomingBuild build =
             new IncomingBuild(
-                new IncomingContext(source, state, connections, throttle, replicationConfirmation));
+                new IncomingContext(
+                    source, state, connections, throttle, spoolDirectory, replicationConfirmation));
         builds.put(
             move.newPartitionId(),
             new RunningBuild(
@@ -173,6 +167,17 @@ public final class MoveTargetChange implements ChangeExecution {
     } finally {
       stopBuildsExcept(List.of());
     }
+  }
+
+  /** The plan lists a source's busiest partition first. */
+  private RemoteRowSource createRowSource(Move move) {
+    List<Move> sourceMoves = intent.plan().listMoves(move.getSourceShardId());
+    return new RemoteRowSource(
+        requireNonNull(sources.get(move.getSourceShardId())),
+        layout.qualifyLive(move.partition().name()),
+        readPermits,
+        Math.max(1, sourceMoves.size()),
+        sourceMoves.indexOf(move) <= 0);
   }
 
   private void stopBuildsExcept(List<Move> retained) {
@@ -270,7 +275,7 @@ public final class MoveTargetChange implements ChangeExecution {
   @Override
   public void cleanUp() throws SQLException, InterruptedException {
     stopBuilds();
-    sourceConnections.values().forEach(ChangeConnections::close);
+    sources.values().forEach(SourceServers::close);
     Thread.sleep(ChangeCleanup.HANDOFF_RECOVERY_TIME);
     // An exiting backend unmaps the shared buffers that it has used.
     while (connections.closeIdleConnection()) {
@@ -284,7 +289,7 @@ public final class MoveTargetChange implements ChangeExecution {
   @Override
   public void close() {
     stopBuilds();
-    sourceConnections.values().forEach(ChangeConnections::close);
+    sources.values().forEach(SourceServers::close);
     connections.close();
     local.close();
   }

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.move;
 
-import static dev.lockstep.core.Sql.joinIdentifiers;
 import static dev.lockstep.postgres.change.build.copy.BlockStream.BLOCK_BYTES;
 
 import dev.lockstep.core.model.PartitionPhase;
@@ -8,8 +7,8 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.build.context.ChunkCursor;
 import dev.lockstep.postgres.change.build.copy.BinaryCopy;
-import dev.lockstep.postgres.change.build.copy.BlockStream;
 import dev.lockstep.postgres.change.build.copy.DetachedPartition;
 import dev.lockstep.postgres.change.build.copy.ShadowIndexes;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints.BlockRange;
@@ -23,15 +22,33 @@ import java.util.concurrent.atomic.AtomicLong;
  * Copies the blocks of a source partition into the index-less incoming one, and then builds its
  * indexes.
  */
-record RemoteCopier(IncomingContext context, RemoteReplay replay, AtomicLong copiedBlockCount) {
-  private static final long CHUNK_BLOCK_COUNT = 256;
-  private static final long RATE_LIMITED_BLOCK_COUNT = 4;
+final class RemoteCopier {
+  private static final long CHUNK_BLOCK_COUNT = 128;
+  private static final long MAX_ROWS_PER_BLOCK = 291;
 
-  /** The replay copies a remainder of this size, with the indexes in place. */
+  /** The replay copies a remainder of this size or share, with the indexes in place. */
   private static final long MAX_REMAINING_BLOCK_COUNT = 1_024;
 
+  private static final long REMAINDER_DIVISOR = 32;
+
   /** Limits the work that a crash discards, and how long vacuum is held back. */
-  private static final Duration MAX_STREAM_TIME = Duration.ofSeconds(20);
+  private static final Duration MAX_STREAM_TIME = Duration.ofSeconds(60);
+
+  /** Under a rate limit, a stream copies the rows of this time, and then waits outside it. */
+  private static final Duration RATE_LIMIT_INTERVAL = Duration.ofMillis(250);
+
+  private static final Duration PAUSE_POLL_INTERVAL = Duration.ofMillis(200);
+
+  private final IncomingContext context;
+  private final RemoteReplay replay;
+  private final AtomicLong copiedBlockCount;
+
+  /** Creates a copier that adds its progress to {@code copiedBlockCount}. */
+  RemoteCopier(IncomingContext context, RemoteReplay replay, AtomicLong copiedBlockCount) {
+    this.context = context;
+    this.replay = replay;
+    this.copiedBlockCount = copiedBlockCount;
+  }
 
   /**
    * Copies some blocks, or ends the phase COPYING. Returns false if it must wait for the source.
@@ -39,90 +56,116 @@ record RemoteCopier(IncomingContext context, RemoteReplay replay, AtomicLong cop
   boolean tryCopyBlocks() throws SQLException, InterruptedException {
     context.throttle().checkFreeDisk(0);
     context.throttle().awaitRowBudget(0);
+    context.throttle().awaitChunk(0);
     Checkpoint before = replay.getCheckpoint();
-    return context.source().tryBulkRead(this::copyStream) && !replay.getCheckpoint().equals(before);
-  }
-
-  private void copyStream() throws SQLException, InterruptedException {
-    Checkpoint checkpoint = replay.getCheckpoint();
     long endBlock = replay.advanceWatermark();
-    if (endBlock >= checkpoint.startBlock()) {
+    if (endBlock >= before.startBlock()) {
       replay.commitCheckpoint(
-          Durability.REPLICATED,
-          connection -> {
-            long nextBlock =
-                copyBlocks(connection, new BlockRange(checkpoint.startBlock(), endBlock));
-            boolean finished =
-                nextBlock == endBlock
-                    && endBlock - checkpoint.startBlock()
-                        <= Math.max(MAX_REMAINING_BLOCK_COUNT, endBlock / 4);
-            return checkpoint
-                .withStartBlock(nextBlock)
-                .withPhase(finished ? PartitionPhase.INDEXING : PartitionPhase.COPYING);
-          });
+          Durability.REPLICATED, connection -> copyStream(connection, before, endBlock));
     }
+    return !replay.getCheckpoint().equals(before);
   }
 
-  /** Reads each chunk in its own snapshot, and returns the first block that it did not copy. */
-  private long copyBlocks(Connection target, BlockRange range)
+  /** One COPY, which follows a growing source until little remains or the stream must end. */
+  private Checkpoint copyStream(Connection target, Checkpoint checkpoint, long firstEndBlock)
       throws SQLException, InterruptedException {
-    Throttle throttle = context.throttle();
-    boolean freezes = range.start() == 0;
-    if (freezes) {
-      Jdbc.execute(target, "TRUNCATE " + context.getTable());
-    }
-    long deadlineNanos = System.nanoTime() + MAX_STREAM_TIME.toNanos();
-    SourcePartition source = context.source();
-    BlockStream stream =
-        new BlockStream(
-            source.connections(),
-            source.getTable(),
-            source.template().row(),
-            throttle,
-            Long.MAX_VALUE,
-            true);
+    boolean freezes = checkpoint.startBlock() == 0;
+    // Early writeback keeps a checkpoint's fsync from stalling client commits.
+    Jdbc.execute(
+        target,
+        "SET LOCAL backend_flush_after = '256kB';"
+            + (freezes ? "TRUNCATE " + context.getTable() : ""));
+    BlockRange remainder = new BlockRange(checkpoint.startBlock(), firstEndBlock);
+    boolean finished = false;
     try (BinaryCopy copy = context.getApplier().startCopy(target, freezes)) {
-      copiedBlockCount.set(
-          stream.copyBlocks(range, copy, block -> admitChunk(block, range, deadlineNanos)));
+      Stream stream = new Stream(copy);
+      while (!finished && !stream.ended) {
+        long nextBlock = stream.copyBlocks(remainder);
+        boolean reachedEnd = nextBlock == remainder.end();
+        long endBlock = reachedEnd ? Math.max(nextBlock, replay.advanceWatermark()) : nextBlock;
+        remainder = new BlockRange(nextBlock, endBlock);
+        finished =
+            reachedEnd
+                && endBlock - nextBlock
+                    <= Math.max(MAX_REMAINING_BLOCK_COUNT, endBlock / REMAINDER_DIVISOR);
+      }
+      copy.finishImport();
     }
-    return copiedBlockCount.get();
+    return checkpoint
+        .withStartBlock(remainder.start())
+        .withPhase(finished ? PartitionPhase.INDEXING : PartitionPhase.COPYING);
   }
 
-  /** A rate limit, a pause or the deadline ends a stream after its first chunk. */
-  private long admitChunk(long startBlock, BlockRange range, long deadlineNanos)
-      throws SQLException, InterruptedException {
-    Throttle throttle = context.throttle();
-    copiedBlockCount.set(startBlock);
-    boolean rateLimited = Double.isFinite(throttle.getRowBudget(MAX_STREAM_TIME));
-    if (startBlock > range.start()
-        && (rateLimited || throttle.isPaused() || System.nanoTime() - deadlineNanos >= 0)) {
-      return 0;
+  /** The readers of one COPY. A pause, the rate limit or the deadline ends it. */
+  private final class Stream {
+    private final BinaryCopy copy;
+    private final long deadlineNanos = System.nanoTime() + MAX_STREAM_TIME.toNanos();
+    private final AtomicLong rowCount = new AtomicLong();
+    private volatile boolean ended;
+
+    Stream(BinaryCopy copy) {
+      this.copy = copy;
     }
-    long blockCount = rateLimited ? RATE_LIMITED_BLOCK_COUNT : CHUNK_BLOCK_COUNT;
-    throttle.awaitChunk(Math.min(blockCount, range.end() - startBlock) * BLOCK_BYTES);
-    return blockCount;
+
+    /** Reads each chunk in its own snapshot, and returns the first block that it did not copy. */
+    long copyBlocks(BlockRange range) throws SQLException, InterruptedException {
+      SourcePartition source = context.source();
+      source.rows().advancePosition();
+      long maxBlockCount =
+          source
+              .getPrimary()
+              .callWithConnection(
+                  connection ->
+                      ChunkCursor.scaleBlockCount(
+                          connection, source.getTable(), CHUNK_BLOCK_COUNT));
+      ChunkRelay relay =
+          new ChunkRelay(
+              source.rows(),
+              copy,
+              source.getPrimary().callWithConnection(replay.getCapture().tables()::hasToast));
+      int readerCount = source.rows().getReaderCount();
+      long chunkBlockCount =
+          Math.clamp((long) (getRowBudget() / MAX_ROWS_PER_BLOCK / readerCount), 1, maxBlockCount);
+      return new ChunkCursor(range, chunkBlockCount)
+          .readChunks(readerCount, chunk -> copyChunk(relay, chunk));
+    }
+
+    private boolean copyChunk(ChunkRelay relay, BlockRange chunk)
+        throws SQLException, InterruptedException {
+      Throttle throttle = context.throttle();
+      long chunkRowCount = relay.relayRows(context.source().buildRowQuery(chunk.buildCondition()));
+      throttle.correctRowBudget(chunkRowCount);
+      rowCount.addAndGet(chunkRowCount);
+      long blockCount = chunk.end() - chunk.start();
+      copiedBlockCount.addAndGet(blockCount);
+      do {
+        if (rowCount.get() >= getRowBudget()
+            || throttle.isPaused()
+            || System.nanoTime() - deadlineNanos >= 0) {
+          ended = true;
+        }
+      } while (!ended && !throttle.tryAwaitChunk(blockCount * BLOCK_BYTES, PAUSE_POLL_INTERVAL));
+      return !ended;
+    }
+
+    private double getRowBudget() {
+      return context.throttle().getRowBudget(RATE_LIMIT_INTERVAL);
+    }
   }
 
   /** Ends the phase INDEXING. */
   void buildIndexes() throws SQLException, InterruptedException {
-    // The chunks can hold two versions of a logged key. The log keeps its entries for the replay.
-    String loggedKeys =
-        context
-            .source()
-            .buildChangeQuery(
-                "SELECT %s FROM %s"
-                    .formatted(
-                        joinIdentifiers(context.source().template().sourceKey()),
-                        replay.getCapture().tables().getLogTable()),
-                new BlockRange(0, 0),
-                0);
+    DetachedPartition partition = context.source().template().getPartition(context.getMove());
     context
         .source()
-        .connections()
-        .callWithConnection(
-            source -> context.getApplier().applyAtomically(source, loggedKeys, false));
-    DetachedPartition partition = context.source().template().getPartition(context.getMove());
-    ShadowIndexes.buildIndexes(context.throttle(), context.connections(), partition.indexScripts());
+        .rows()
+        .callAfterReads(
+            () -> {
+              deleteLoggedKeys();
+              ShadowIndexes.buildIndexes(
+                  context.throttle(), context.connections(), partition.indexScripts());
+              return true;
+            });
     context
         .throttle()
         .runTask(
@@ -145,5 +188,15 @@ record RemoteCopier(IncomingContext context, RemoteReplay replay, AtomicLong cop
           Jdbc.execute(connection, context.state().buildAutovacuumSetting(context.getMove(), true));
           return replay.getCheckpoint().withPhase(PartitionPhase.CATCHING_UP);
         });
+  }
+
+  /** The chunks can hold two versions of a logged key. The log keeps its entries for the replay. */
+  private void deleteLoggedKeys() throws SQLException, InterruptedException {
+    SourcePartition source = context.source();
+    String loggedKeys = source.buildLoggedKeyQuery(replay.getCapture().tables().getLogTable());
+    source
+        .getPrimary()
+        .callWithConnection(
+            connection -> context.getApplier().applyAtomically(connection, loggedKeys, false));
   }
 }

@@ -82,7 +82,7 @@ final class RemoteReplay {
         checkpoint.phase().compareTo(PartitionPhase.CATCHING_UP) < 0 ? 0 : capture.blockCount();
     this.segments =
         new LogSegments(
-            source.connections(),
+            source.getPrimary(),
             new CaptureTriggers(source.template().sourceKey()),
             capture.tables(),
             connection -> {
@@ -129,11 +129,11 @@ final class RemoteReplay {
     segments.reclaimSpace(unreclaimedEntryCount);
     unreclaimedEntryCount = 0;
     if (openWriters.isEmpty()) {
-      source.connections().runInTransaction(Durability.ASYNCHRONOUS, this::raiseWatermark);
+      source.getPrimary().runInTransaction(Durability.ASYNCHRONOUS, this::raiseWatermark);
     }
     if (openWriters.isEmpty()
         || source
-            .connections()
+            .getPrimary()
             .callWithConnection(
                 connection ->
                     Polling.waitUntil(
@@ -188,21 +188,29 @@ final class RemoteReplay {
     return current.blockCount();
   }
 
+  Round runRound() throws SQLException, InterruptedException {
+    return runRound(_ -> {}, _ -> {});
+  }
+
   /**
-   * Runs one round. If it is complete, {@code afterRound} then runs in its snapshot on the source.
+   * Runs one round, and two actions in its snapshot on the source.
+   *
+   * @param logReader runs before the round consumes an entry
+   * @param afterRound runs last, if the round is complete
    */
-  Round runRound(ChangeConnections.Action afterRound) throws SQLException, InterruptedException {
+  Round runRound(ChangeConnections.Action logReader, ChangeConnections.Action afterRound)
+      throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
     long startBlock = checkpoint.startBlock();
     Round round;
     try {
-      round = runRound(true, afterRound);
+      round = runRound(true, logReader, afterRound);
     } catch (SQLException failure) {
       if (!SqlFailures.getState(failure).startsWith("23")) {
         throw failure;
       }
       // A row that another batch replaces can still hold a unique value of this one.
-      round = runRound(false, afterRound);
+      round = runRound(false, logReader, afterRound);
     }
     unreclaimedEntryCount += round.entryCount();
     // An open writer keeps a round from advancing, which says nothing about the replay rate.
@@ -224,19 +232,20 @@ final class RemoteReplay {
       trend.sampleBacklog(
           () ->
               source
-                      .connections()
+                      .getPrimary()
                       .callWithConnection(
                           connection -> Jdbc.queryOne(connection, query, row -> row.getLong(1)))
                   - appliedRowCount.get());
     };
   }
 
-  private Round runRound(boolean bounded, ChangeConnections.Action afterRound)
+  private Round runRound(
+      boolean bounded, ChangeConnections.Action logReader, ChangeConnections.Action afterRound)
       throws SQLException, InterruptedException {
     String log = capture.tables().getLogTable();
     String oldestEntries = "SELECT ctid FROM " + log + " LIMIT " + MAX_ROUND_ENTRY_COUNT;
     return source
-        .connections()
+        .getPrimary()
         .callInSnapshot(
             Durability.ASYNCHRONOUS,
             connection -> {
@@ -247,6 +256,9 @@ final class RemoteReplay {
                       "LOCK TABLE %s IN ACCESS SHARE MODE; SET LOCAL enable_seqscan = off; SET LOCAL enable_nestloop = off; SELECT count(*) FROM (%s) entry"
                           .formatted(source.getTable(), oldestEntries),
                       row -> row.getLong(1));
+              if (entryCount > 0) {
+                logReader.run(connection);
+              }
               long startBlock = checkpoint.startBlock();
               long blockCount = readBlockCount(connection);
               boolean readsAllEntries = !bounded || entryCount < MAX_ROUND_ENTRY_COUNT;

@@ -7,24 +7,16 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
-import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.TableLayout;
-import dev.lockstep.postgres.change.VerbatimSql;
-import dev.lockstep.postgres.change.build.context.BuildFailures;
 import dev.lockstep.postgres.change.build.copy.BinaryCopy;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints.BlockRange;
 import dev.lockstep.postgres.change.checkpoint.PartitionTables;
 import java.sql.Connection;
 import java.sql.SQLException;
 
-/**
- * A moving partition on its source shard, as the target reads it.
- *
- * @param connections reach the source's primary
- */
+/** A moving partition on its source shard, as the target reads it. */
 @SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
-record SourcePartition(
-    ChangeConnections connections, TableLayout layout, Move move, MoveTemplate template) {
+record SourcePartition(RemoteRowSource rows, TableLayout layout, Move move, MoveTemplate template) {
   /** Identifies one run of one server. A crash or a failover can lose commits that it has shown. */
   static final String SERVER_RUN =
       "concat(current_setting('port'), '@', extract(epoch FROM pg_postmaster_start_time()))";
@@ -78,26 +70,9 @@ record SourcePartition(
                     SqlState.SERIALIZATION_FAILURE));
   }
 
-  /**
-   * Runs {@code work} and returns true, unless any target is already reading in bulk from this
-   * shard. All targets together therefore occupy at most one of its processors.
-   */
-  boolean tryBulkRead(BuildFailures.ResumableWork work) throws SQLException, InterruptedException {
-    return connections.callInTransaction(
-        Durability.ASYNCHRONOUS,
-        connection -> {
-          // The last statement closes the query's portal, which would retain its snapshot.
-          boolean acquired =
-              VerbatimSql.queryOne(
-                  connection,
-                  "SELECT pg_try_advisory_xact_lock(hashtextextended('lockstep bulk read', 0)); SET"
-                      + " LOCAL idle_in_transaction_session_timeout = '1min'",
-                  row -> row.getBoolean(1));
-          if (acquired) {
-            work.run();
-          }
-          return acquired;
-        });
+  /** Returns the connections to the source's primary. */
+  ChangeConnections getPrimary() {
+    return rows.getPrimary();
   }
 
   String getTable() {
@@ -120,19 +95,32 @@ record SourcePartition(
     return QUERY_CHANGES.formatted(
         entryQuery,
         quoteIdentifier(template.targetKey().getFirst()),
-        template.row().columns().stream()
-            .map(
-                name ->
-                    // A logged key can equal the row's and have another representation.
-                    (template.targetKey().contains(name)
-                            ? "coalesce(converted.%1$s, locator.%1$s)"
-                            : "converted.%s")
-                        .formatted(quoteIdentifier(name)))
-            .collect(joining(", ")),
+        buildChangeColumns(),
         template.locator().applyTo("SELECT lockstep_logged.*"),
         buildRowQuery(
             "%s AND (ctid < '(%d,0)') IS TRUE OFFSET 0".formatted(buildKeyMatch(), endBlock)),
         buildUnloggedRowQuery("lockstep_logged", blocks));
+  }
+
+  /** Returns a query like {@link #buildChangeQuery} in which each key of {@code log} is missing. */
+  String buildLoggedKeyQuery(String log) {
+    return "SELECT true, false, %s FROM (SELECT DISTINCT * FROM (%s) converted) locator LEFT JOIN (%s) converted ON false"
+        .formatted(
+            buildChangeColumns(),
+            template.locator().applyTo("SELECT * FROM " + log),
+            template.row().applyTo("SELECT * FROM " + getTable()));
+  }
+
+  /** A logged key can equal the row's and have another representation. */
+  private String buildChangeColumns() {
+    return template.row().columns().stream()
+        .map(
+            name ->
+                (template.targetKey().contains(name)
+                        ? "coalesce(converted.%1$s, locator.%1$s)"
+                        : "converted.%s")
+                    .formatted(quoteIdentifier(name)))
+        .collect(joining(", "));
   }
 
   /**

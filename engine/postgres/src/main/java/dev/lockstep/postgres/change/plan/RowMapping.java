@@ -123,6 +123,15 @@ public record RowMapping(
         .formatted(table, Sql.joinIdentifiers(row.columns()), row.applyTo(sourceQuery));
   }
 
+  /** Returns an expression that hashes {@code columnNames} of {@code table}, on any server. */
+  public static String buildHash(Connection connection, String table, List<String> columnNames)
+      throws SQLException {
+    return ColumnDefinition.readColumns(connection, table).stream()
+        .filter(column -> columnNames.contains(column.name()))
+        .map(RowMapping::buildHashInput)
+        .collect(joining(", ", HASH_PREFIX, HASH_SUFFIX));
+  }
+
   /** Returns this mapping with key comparisons that do not depend on the search_path. */
   public RowMapping qualifyOperators(Connection connection, TableLayout layout)
       throws SQLException {

@@ -8,6 +8,7 @@ import dev.lockstep.postgres.change.capture.CaptureTriggers;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints;
 import dev.lockstep.postgres.change.plan.ColumnLineage;
 import dev.lockstep.postgres.change.plan.RowMapping;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,6 +23,7 @@ public record BuildContext(
     Throttle throttle,
     RowMapping mapping,
     CopyStreams streams,
+    Path spoolDirectory,
     AtomicReference<@Nullable ColumnLineage> cachedLineage) {
   /** Reads the lineage at its first use, which requires that the live columns fit the mapping. */
   public ColumnLineage getLineage(Connection connection) throws SQLException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.build.context.BuildContext;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
@@ -58,6 +60,7 @@ public final class LogReplayer {
   private long windowStartWeight;
   private @Nullable HeapTail tail;
   private long replayedWeight;
+  private ChangeConnections.Action logReader = _ -> {};
   private volatile Backlog backlog = Backlog.EMPTY;
   private volatile long tailWeight;
   private volatile Duration timePerWeight = INITIAL_TIME_PER_WEIGHT;
@@ -144,6 +147,23 @@ public final class LogReplayer {
       sampleTrend();
     }
     return getBacklogWeight();
+  }
+
+  /** Runs one round, and {@code reader} in its snapshot before it consumes an entry. */
+  public void replayAfterReading(ChangeConnections.Action reader)
+      throws SQLException, InterruptedException {
+    logReader = reader;
+    try {
+      replayBacklog(() -> false);
+    } finally {
+      logReader = _ -> {};
+    }
+  }
+
+  /** Returns the first block that can receive unlogged inserts, as of the last round. */
+  public OptionalLong findTailBlock() {
+    Long startBlock = requireNonNull(tail).getFence().startBlock();
+    return startBlock == null ? OptionalLong.empty() : OptionalLong.of(startBlock);
   }
 
   /** Runs one round whose copying waits for {@code pacer}. It does not measure the replay rate. */
@@ -308,6 +328,7 @@ public final class LogReplayer {
       ReplayRound.StopCondition shouldRestart)
       throws SQLException, InterruptedException {
     backlog = Backlog.measureBacklog(leader, getStatements(leader));
+    logReader.run(leader);
     long batchCount = Math.ceilDiv(backlog.weight(), ReplayStatements.BATCH_WEIGHT);
     if (batchCount > 0 && context.checkpoints().isMirrored(leader, partition)) {
       new MirrorBackfill(getCopier(leader)).copyMissingRows(leader, shouldYield);
