@@ -10,6 +10,7 @@ import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.change.move.MoveSourceChange;
@@ -35,6 +36,8 @@ final class MoveFixture implements PeerServers, AutoCloseable {
   private final TableFixture table;
   private final Partition partition;
   private Connection sourceConnection;
+  private volatile StatementListener sourceListener;
+  private volatile ConnectionSource standby;
   private ChangePlan plan;
   private MoveSourceChange source;
   private MoveTargetChange target;
@@ -89,19 +92,31 @@ final class MoveFixture implements PeerServers, AutoCloseable {
     executeOnSource("SET search_path = " + table.getLiveNamespace());
   }
 
+  /** Applies to the connections that the target opens later. */
+  void setSourceListener(StatementListener listener) {
+    sourceListener = listener;
+  }
+
+  void setStandby(ConnectionSource server, StatementListener listener) {
+    standby = () -> listener.createProxy(Connection.class, server.openConnection());
+  }
+
   @Override
   public ShardServers describeServers(int shardId) {
-    return new ShardServers(4, List.of());
+    return new ShardServers(4, standby == null ? List.of() : List.of("standby"));
   }
 
   @Override
   public Connection openStandbyConnection(int shardId, String standbyName) throws SQLException {
-    throw new SQLException("the source has no standby " + standbyName);
+    return standby.openConnection();
   }
 
   @Override
   public Connection openConnection(int shardId) throws SQLException {
-    return sourceServer.getAgentLogin().openConnection();
+    Connection connection = sourceServer.getAgentLogin().openConnection();
+    return sourceListener == null
+        ? connection
+        : sourceListener.createProxy(Connection.class, connection);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class TemporaryPostgres implements BeforeAllCallback, AfterAllCallback, AutoCloseable {
   private final Map<String, String> settings;
   private Path directory;
+  private String secret;
   private PostgresServer server;
 
   public TemporaryPostgres() {
@@ -29,12 +31,46 @@ public final class TemporaryPostgres implements BeforeAllCallback, AfterAllCallb
   }
 
   public TemporaryPostgres(Map<String, String> settings) {
-    this.settings = settings;
+    this.settings = new HashMap<>(settings);
   }
 
   public TemporaryPostgres start() throws IOException {
+    createServer(UUID.randomUUID().toString());
+    server.initializeData(4, 100);
+    server.start(settings);
+    return this;
+  }
+
+  /** Restarts this server so that it accepts a standby, and returns a new, streaming one. */
+  public TemporaryPostgres startStandby() throws IOException, InterruptedException {
+    TemporaryPostgres standby = new TemporaryPostgres(settings);
+    standby.createServer(secret);
+    server.stopImmediately();
+    Path standbyData = standby.server.getDataDirectory();
+    ProcessBuilder copy =
+        new ProcessBuilder(
+            "cp", "-a", server.getDataDirectory().toString(), standbyData.toString());
+    if (copy.inheritIO().start().waitFor() != 0) {
+      throw new IOException("cannot copy the data directory to " + standbyData);
+    }
+    Path accessRules =
+        Files.writeString(
+            directory.resolve("replication_hba.conf"),
+            "host all,replication all 127.0.0.1/32 scram-sha-256\n");
+    settings.putAll(Map.of("hba_file", accessRules.toString(), "wal_keep_size", "1GB"));
+    server.start(settings);
+    PostgresLogin admin = getAdminLogin();
+    standby.settings.put(
+        "primary_conninfo",
+        "host=%s port=%d user=%s password=%s"
+            .formatted(admin.host(), admin.port(), admin.user(), admin.password()));
+    standby.server.startStandby(standby.settings, null, 1);
+    return standby;
+  }
+
+  private void createServer(String passwordSuffix) throws IOException {
     directory = Files.createTempDirectory("lockstep-postgres-");
-    String secret = UUID.randomUUID().toString();
+    secret = passwordSuffix;
     try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       server =
           new PostgresServer(
@@ -42,10 +78,7 @@ public final class TemporaryPostgres implements BeforeAllCallback, AfterAllCallb
               directory,
               reservation.getLocalPort(),
               role -> role + secret);
-      server.initializeData(4, 100);
     }
-    server.start(settings);
-    return this;
   }
 
   public PostgresServer getServer() {

@@ -7,6 +7,7 @@ import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.PeerServers;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -167,7 +168,7 @@ final class SourceServers implements AutoCloseable {
   private WalSample sampleWal() throws SQLException, InterruptedException {
     return primary.callWithConnection(
         connection ->
-            Jdbc.queryOne(
+            VerbatimSql.queryOne(
                 connection,
                 "SELECT pg_current_wal_insert_lsn() - '0/0'",
                 row -> new WalSample(row.getLong(1), System.nanoTime())));
