@@ -39,11 +39,21 @@ public final class MovePlanner {
   /** Following and verifying a busy partition costs about this multiple of a plain copy. */
   private static final double BUSY_PARTITION_WORK_RATIO = 4;
 
+  /**
+   * The change may take this many times as long, so that busy partitions have their hosts alone.
+   */
+  private static final double MAX_SPREAD_WORK_RATIO = 1.05;
+
   private final List<ShardLoad> sources;
   private final List<ShardLoad> targets;
   private final Map<String, Double> hostWrites = new HashMap<>();
   private final Map<String, Double> hostBytes = new HashMap<>();
   private final Map<Integer, Integer> moveCounts = new HashMap<>();
+
+  private final List<ShardLoad> busyTargets = new ArrayList<>();
+
+  /** The most work per processor of any target, before quiet partitions are placed. */
+  private double criticalWork;
 
   /** {@code shards} are those that can take part in a move. */
   public MovePlanner(List<ShardLoad> shards, Relocation relocation, Strategy strategy) {
@@ -127,16 +137,40 @@ public final class MovePlanner {
         ShardLoad target =
             isBusy
                 ? selectTarget(candidates, hostWrites, load.writesPerSecond())
-                : selectTarget(candidates, hostBytes, (double) load.bytes());
+                : selectTarget(
+                    avoidBusyTargets(candidates, load), hostBytes, (double) load.bytes());
         addLoad(
             target,
             load.writesPerSecond(),
             load.bytes() * (isBusy ? BUSY_PARTITION_WORK_RATIO : 1));
+        if (isBusy) {
+          busyTargets.add(target);
+          criticalWork =
+              targets.stream().mapToDouble(shard -> computeWork(shard, 0)).max().orElse(0);
+        }
         moveCounts.merge(target.shardId(), isBusy ? MAX_MOVES_PER_SOURCE : 1, Integer::sum);
         moves.add(load.createMove(partition, table.keyType(), target.shardId()));
       }
     }
     return moves;
+  }
+
+  /**
+   * The hosts of a busy partition have the longest build, and then inherit its clients. Other
+   * builds would slow the first, and leave their WAL and dirty pages to the second.
+   */
+  private List<ShardLoad> avoidBusyTargets(List<ShardLoad> candidates, PartitionLoad load) {
+    List<ShardLoad> others =
+        candidates.stream()
+            .filter(shard -> busyTargets.stream().noneMatch(shard::sharesHost))
+            .filter(
+                shard -> computeWork(shard, load.bytes()) <= MAX_SPREAD_WORK_RATIO * criticalWork)
+            .toList();
+    return others.isEmpty() ? candidates : others;
+  }
+
+  private double computeWork(ShardLoad shard, long addedBytes) {
+    return (getMaximum(hostBytes, shard) + (double) addedBytes) / shard.processorCount();
   }
 
   /**

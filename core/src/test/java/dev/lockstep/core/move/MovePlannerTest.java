@@ -32,24 +32,10 @@ class MovePlannerTest {
 
   @Test
   void busyPartitionHasALargeTargetToItself() {
-    List<Partition> partitions =
-        IntStream.range(0, 6)
-            .mapToObj(day -> new Partition(day, "day_" + day, day, day + 1L, 0))
-            .toList();
-    Table table =
-        new Table(
-            1,
-            new TableDefinition("events", "", Map.of(), "day", KeyType.DATE),
-            1,
-            TableSchema.EMPTY,
-            List.of(),
-            partitions);
-    List<PartitionLoad> loads =
-        IntStream.range(0, 6)
-            .mapToObj(day -> new PartitionLoad(day, 100, day == 5 ? 54_000 : 0, Map.of()))
-            .toList();
+    List<Partition> partitions = createPartitions(6);
 
-    List<Move> moves = createPlanner(54_000, 8, Strategy.COPY).planMoves(table, loads);
+    List<Move> moves =
+        createPlanner(54_000, 8, Strategy.COPY).planMoves(createTable(partitions), createLoads(6));
 
     assertThat(moves)
         .extracting(Move::partition)
@@ -60,6 +46,56 @@ class MovePlannerTest {
         .extracting(Move::targetShardId)
         .containsOnlyOnce(moves.getFirst().targetShardId())
         .doesNotContain(0, 1, 2);
+  }
+
+  /** The first and the last of 40 triples have 8 processors, the others 2. */
+  @Test
+  void quietPartitionsSpreadOverManySmallHosts() {
+    MovePlanner planner =
+        new MovePlanner(
+            IntStream.range(0, 120)
+                .mapToObj(
+                    shardId ->
+                        new ShardLoad(
+                            shardId,
+                            Set.of("triple-" + shardId / 3),
+                            shardId < 3 || shardId >= 117 ? 8 : 2,
+                            shardId == 0 ? 54_000 : 10,
+                            1_700))
+                .toList(),
+            Relocation.AUTO,
+            Strategy.COPY);
+
+    List<Move> moves = planner.planMoves(createTable(createPartitions(51)), createLoads(51));
+
+    assertThat(moves.getFirst().targetShardId()).isBetween(117, 119);
+    assertThat(moves.subList(1, 51))
+        .extracting(Move::targetShardId)
+        .doesNotHaveDuplicates()
+        .allMatch(shardId -> shardId >= 3 && shardId < 117);
+  }
+
+  private static List<Partition> createPartitions(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(day -> new Partition(day, "day_" + day, day, day + 1L, 0))
+        .toList();
+  }
+
+  private static Table createTable(List<Partition> partitions) {
+    return new Table(
+        1,
+        new TableDefinition("events", "", Map.of(), "day", KeyType.DATE),
+        1,
+        TableSchema.EMPTY,
+        List.of(),
+        partitions);
+  }
+
+  /** The last partition has all the writes. */
+  private static List<PartitionLoad> createLoads(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(day -> new PartitionLoad(day, 100, day == count - 1 ? 54_000 : 0, Map.of()))
+        .toList();
   }
 
   /** Three triples of hosts have 8, 2 and {@code lastProcessorCount} processors. */
