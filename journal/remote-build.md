@@ -46,7 +46,8 @@ verifies again, and any permanent error means "copy again" instead of "abort".
 Any snapshot on the source's database holds back the pruning of its hot rows, even one that reads a cold partition. A
 scan of block ranges in separate snapshots would be sequential, but an update moves a row between ranges, and the log
 does not have the old location. So every partition is verified by key ranges. That is a random heap access per row,
-and it will be slow for a partition that does not fit in memory. Not measured at that size.
+and it will be slow for a partition that does not fit in memory. Not measured at that size. It was,
+and the verifier was [replaced](block-verification.md).
 
 ## The replay was too slow at first
 

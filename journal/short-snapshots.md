@@ -12,5 +12,7 @@ Verification compares 50,000 keys per snapshot, after replaying the backlog in t
 LIMIT, since all keys of a daily partition share their first column and a row comparison as upper bound
 is not expected to end the index scan.
 
+That verification was later [replaced](block-verification.md).
+
 **Not solved.** Key conversions and the replay of a bulk update still hold long snapshots. Inserting into indexes is slower
 than building them; that cost was not measured.

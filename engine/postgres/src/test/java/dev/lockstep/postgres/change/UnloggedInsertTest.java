@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static dev.lockstep.postgres.change.TableFixture.waitForFailure;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
+import static dev.lockstep.postgres.change.TableFixture.waitUntilReady;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -211,11 +213,7 @@ class UnloggedInsertTest {
     table.swapAndCompare(change);
   }
 
-  @Test
-  void largePartitionWithFrequentUpdatesIsCopiedIntoItsIndexesAndResumes() throws Exception {
-    change.abort(NO_HOOK);
-    table.cleanUpChange(change);
-    table.executeOnBoth(buildInsert(500_000));
+  private ConcurrentWriters startFrequentUpdates() throws SQLException {
     ConcurrentWriters writer =
         new ConcurrentWriters(
             table,
@@ -226,6 +224,57 @@ class UnloggedInsertTest {
                         "UPDATE t SET n = n + 1 WHERE day = 0 AND id < 1200;" + buildInsert(20)),
             _ -> false);
     writer.waitForCommits(30);
+    return writer;
+  }
+
+  @Test
+  void partitionThatExceedsMemoryIsBuiltInBulkBesideFrequentUpdates() throws Exception {
+    change.abort(NO_HOOK);
+    table.cleanUpChange(change);
+    table.executeOnBoth(buildInsert(500_000));
+    AtomicInteger rangeCount = new AtomicInteger();
+    table
+        .getEnvironment()
+        .setStatementListener(
+            new StatementListener() {
+              @Override
+              public void handleScript(String script) {
+                if (script.contains("string_agg(int8send(")) {
+                  rangeCount.incrementAndGet();
+                }
+              }
+
+              @Override
+              public void handleScript(Statement statement, String script) throws SQLException {
+                if (script.contains("client_connection_check_interval")) {
+                  statement.execute("SET effective_cache_size = '8MB'");
+                }
+                handleScript(script);
+              }
+            });
+    ConcurrentWriters writer = startFrequentUpdates();
+
+    change = table.beginChange(DDL);
+    change.startBuild();
+    waitUntilReady(change);
+
+    assertThat(
+            table.queryValues(
+                "SELECT build_mode FROM %s WHERE name = 'p0'"
+                    .formatted(table.getLayout().qualifyWork("partitions"))))
+        .containsExactly("BULK");
+    assertThat(rangeCount.get()).isGreaterThan(10);
+    writer.close();
+    table.prepareChange(change);
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void largePartitionWithFrequentUpdatesIsCopiedIntoItsIndexesAndResumes() throws Exception {
+    change.abort(NO_HOOK);
+    table.cleanUpChange(change);
+    table.executeOnBoth(buildInsert(500_000));
+    ConcurrentWriters writer = startFrequentUpdates();
     change = table.beginChange(DDL);
     change.startBuild();
     String shadow = table.getLayout().qualifyShadow("p0");

@@ -95,6 +95,11 @@ public final class BuildScheduler {
     return suspended.findWait().or(() -> replay.findBacklogWait(isReady()));
   }
 
+  /** See {@link PartitionBuild#findUpdateConflict}. */
+  public Optional<String> findUpdateConflict() {
+    return builds.values().stream().flatMap(build -> build.findUpdateConflict().stream()).findAny();
+  }
+
   public Map<String, PartitionState> getPartitionStates() {
     return builds.entrySet().stream()
         .collect(

@@ -54,6 +54,20 @@ public final class IncrementalBuild {
     return preservesKeyOrder(connection, context.layout(), context.getLineage(connection));
   }
 
+  /**
+   * Returns whether the cache can hold the indexes of both copies. Otherwise each copied row reads
+   * and writes random pages, which is about 40 times slower than an index build.
+   */
+  static boolean fitsInMemory(Connection connection, PartitionTables partition)
+      throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT 2 * pg_indexes_size(?::regclass) <="
+            + " pg_size_bytes(current_setting('effective_cache_size'))",
+        row -> row.getBoolean(1),
+        partition.getLiveTable());
+  }
+
   public static boolean preservesKeyOrder(
       Connection connection, TableLayout layout, ColumnLineage lineage) throws SQLException {
     return lineage.preservesKey()

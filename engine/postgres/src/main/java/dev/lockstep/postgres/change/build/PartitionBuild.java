@@ -63,6 +63,8 @@ final class PartitionBuild {
   /** True before {@code phase} is READY, while the backlog of the verification is replayed. */
   private volatile boolean verified;
 
+  private volatile boolean incremental;
+
   /** The copy of a small partition commits its READY checkpoint before the vacuum. */
   private boolean requiresVacuum;
 
@@ -105,6 +107,23 @@ final class PartitionBuild {
     long total = totalRowCount;
     return new PartitionState(
         phase, isCopied() ? total : Math.min(total, copiedRowCount.get()), total);
+  }
+
+  /** Describes a phase in which this build is slow or slows clients, because of their updates. */
+  Optional<String> findUpdateConflict() {
+    if (incremental && phase == PartitionPhase.COPYING) {
+      return Optional.of(
+          "the copy of %s into its indexes, which spares frequent updates a long snapshot"
+              .formatted(partition.name()));
+    }
+    return phase == PartitionPhase.INDEXING
+            && !incremental
+            && totalRowCount >= IncrementalBuild.MIN_ROW_COUNT
+            && updateRate.wasHigh()
+        ? Optional.of(
+            "the index builds of %s, whose snapshots slow the updates of hot rows"
+                .formatted(partition.name()))
+        : Optional.empty();
   }
 
   boolean isCopied() {
@@ -236,7 +255,7 @@ final class PartitionBuild {
       mayStream = false;
       streamedBlockCount =
           new FrozenCopier(context, checkpoint, updateRate, copiedRowCount)
-              .streamBlocks(supportsShortSnapshots(checkpoint));
+              .streamBlocks(supportsIncrementalBuild(checkpoint));
       frozen = streamedBlockCount == checkpoint.blockCount();
     }
     // A rewound tail leaves the rows to the phase CATCHING_UP, when the indexes exist.
@@ -255,10 +274,11 @@ final class PartitionBuild {
             .connections()
             .callWithConnection(connection -> checkpoints.findBuildMode(connection, partition));
     if (storedMode.isPresent()) {
-      return storedMode.get() == BuildMode.INCREMENTAL;
+      incremental = storedMode.get() == BuildMode.INCREMENTAL;
+      return incremental;
     }
     BuildMode mode =
-        supportsShortSnapshots(checkpoint) && updateRate.isHigh()
+        supportsIncrementalBuild(checkpoint) && updateRate.isHigh()
             ? BuildMode.INCREMENTAL
             : BuildMode.BULK;
     context
@@ -266,7 +286,16 @@ final class PartitionBuild {
         .runInTransaction(
             Durability.ASYNCHRONOUS,
             connection -> checkpoints.recordBuildMode(connection, partition, mode));
-    return mode == BuildMode.INCREMENTAL;
+    incremental = mode == BuildMode.INCREMENTAL;
+    return incremental;
+  }
+
+  private boolean supportsIncrementalBuild(PartitionCheckpoint checkpoint)
+      throws SQLException, InterruptedException {
+    return supportsShortSnapshots(checkpoint)
+        && context
+            .connections()
+            .callWithConnection(connection -> IncrementalBuild.fitsInMemory(connection, partition));
   }
 
   private boolean supportsShortSnapshots(PartitionCheckpoint checkpoint)
@@ -317,18 +346,17 @@ final class PartitionBuild {
 
   private void catchUpAndVerify(PartitionCheckpoint checkpoint)
       throws SQLException, InterruptedException {
-    IncrementalBuild incremental = new IncrementalBuild(context, checkpoint, replayer);
-    boolean verifiesBlocks = requiresShortSnapshots(checkpoint);
-    if (verifiesBlocks || incremental.hasUncopiedBlocks()) {
+    IncrementalBuild build = new IncrementalBuild(context, checkpoint, replayer);
+    if (requiresShortSnapshots(checkpoint) || build.hasUncopiedBlocks()) {
       phase = PartitionPhase.COPYING;
-      incremental.copyBlocks(copiedRowCount);
+      build.copyBlocks(copiedRowCount);
       phase = PartitionPhase.CATCHING_UP;
       replayer.catchUp();
-      incremental.vacuumShadow();
+      build.vacuumShadow();
     }
-    if (verifiesBlocks) {
+    if (incremental || (updateRate.isKnownHigh() && supportsShortSnapshots(checkpoint))) {
       phase = PartitionPhase.VERIFYING;
-      incremental.verifyBlocks();
+      build.verifyBlocks();
       return;
     }
     verified =

@@ -176,6 +176,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
             .or(locks::findWait)
             .or(throttle::findWait)
             .or(build.getFailures()::findRetryReason)
+            .or(() -> Optional.ofNullable(current).flatMap(BuildScheduler::findUpdateConflict))
             .orElse(null),
         current == null ? Map.of() : current.getPartitionStates());
   }

@@ -19,7 +19,7 @@ public final class UpdateRate {
   private long sampleCount;
   private long lastSampleNanos;
   private long lastUpdateCount;
-  private boolean high;
+  private volatile boolean high;
 
   public UpdateRate(ChangeConnections connections) {
     this.connections = connections;
@@ -52,6 +52,11 @@ public final class UpdateRate {
       Thread.sleep(POLL_INTERVAL);
     }
     return isKnownHigh();
+  }
+
+  /** Returns the result of the last sample. It never blocks. */
+  public boolean wasHigh() {
+    return high;
   }
 
   /** Like {@link #isHigh}, but returns false until the second sample. */
