@@ -354,7 +354,7 @@ final class PartitionBuild {
       replayer.catchUp();
       build.vacuumShadow();
     }
-    if (incremental || (updateRate.isKnownHigh() && supportsShortSnapshots(checkpoint))) {
+    if (incremental || (supportsShortSnapshots(checkpoint) && updateRate.isHigh())) {
       phase = PartitionPhase.VERIFYING;
       build.verifyBlocks();
       return;
