@@ -1,4 +1,4 @@
-# commit7-1: routines that are replaced beside a delayed DROP commit on shard 0 first (open)
+# commit7-1: routines that are replaced beside a delayed DROP commit on shard 0 first
 
 - **Found by:** A model tester of the fix of core7-1. The bug precedes that fix.
 - **Symptom:** `BEGIN; UPDATE versions …; CREATE OR REPLACE FUNCTION …; DROP TABLE partition; COMMIT`, while a reader delays the drop. A client that
@@ -7,10 +7,12 @@
   barrier. The rule of core7-1 takes it for a transaction of one shard.
 - **Rejected on paper; no code was tried:** Naming all shards would block every cross-shard read for as long as the request is delayed (core5-6),
   which can be hours behind a change. A fix needs a separate field in the link protocol, and plain inserts must then wait for their triggers.
-- **Test:** `TransactionIsolationTest.runsTheRoutinesOfADelayedDropForTheNextLockHolder` is expected to fail.
+- **Test:** `TransactionIsolationTest.runsTheRoutinesOfADelayedDropForTheNextLockHolder`.
 
 ## commit7-2: the waits of core7-1 and core7-2 under faults (open)
 
 The same tester measured them. A paused peer of a delayed drop held a read on a healthy shard for 4.1 s, and until the end of the fault if the
 quorum was lost too. A quorum loss after a migration's swap held inserts for 10 to 12 s. Each took 0.1 s before, with the lost update or the wrong
 rows, so the fixes stay. No test shows these waits.
+
+**commit7-1 was later fixed** by the [vote before a drop](../drop-vote.md). A transaction whose DDL consists of drops now ends promptly, so it names all of its shards.

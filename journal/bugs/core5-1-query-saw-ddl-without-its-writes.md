@@ -11,7 +11,7 @@
 - **Cost:** One more round trip, on shard 0 after a catalog change, and on each shard after a drop. A join now waits for a drop on an unavailable shard.
 - **Limits, from reading the code:** The window remains between two statements of which the second names only one sharded table, for a transaction
   that has already used the partition's table, and while an unrelated drop is pending.
-  `TransactionIsolationTest.readsTheWritesOfADropInATransactionThatHasUsedTheTable` shows the second, and is expected to fail. The others have no test.
+  `TransactionIsolationTest.readsTheWritesOfADropInATransactionThatHasUsedTheTable` shows the second. The others have no test.
 - **Tests:** `TransactionIsolationTest.readsADropTogetherWithTheWritesOfItsTransaction`, `readsAChangeTogetherWithTheWritesOfItsTransaction`.
 
 ## Found in this fix by a model tester of the gateway
@@ -19,8 +19,11 @@
 - **gateway6-6, fixed:** A routine read the unpartitioned table. A call of a user's routine now counts as a second table. The change's test has the case.
 - **gateway6-8, narrowed:** The extra statement also waits for unrelated commits in doubt, so the first join after any catalog change stalled during a
   fault. It is now sent only to shard 0 for unpartitioned tables and routines, and to other shards after a drop in a joined table.
-  `TransactionIsolationTest.joinsAfterADropWhileACommitOfAnotherTableIsInDoubt` shows the latter, and is expected to fail.
+  `TransactionIsolationTest.joinsAfterADropWhileACommitOfAnotherTableIsInDoubt` shows the latter.
   Shard 0 decides each commit that includes it, so only a transaction with DDL can be in doubt there.
 - **gateway6-7, open:** One `DROP` names two partitions, and a reader delays one. A query then sees the other as dropped, without the transaction's
   writes. Committing them would show both copies to that reader, and waiting for every pending drop would stall each join during a retention job.
-  `TransactionIsolationTest.readsTheWritesOfADropThatWaitsForAnotherPartition` is expected to fail.
+  `TransactionIsolationTest.readsTheWritesOfADropThatWaitsForAnotherPartition`.
+
+**gateway6-7, gateway6-8 and the windows of a pending drop were later fixed** with the [vote before a drop](../drop-vote.md). A shard now waits for the prepared writes
+of an accepted catalog request before it reads their tables, so the gateway sends no extra statement after a drop.

@@ -7,3 +7,5 @@
   gets `40001`.
 - **Cost:** That also applies to the partitions of separate `DROP` statements, and the wait can form the cycle of gateway3-1.
 - **Test:** `TransactionIsolationTest.readsAllPartitionsOfADropOrNone`.
+
+**Replaced** with the [vote before a drop](../drop-vote.md): every statement that can match a pending drop waits for it.

@@ -1,4 +1,4 @@
-# gaps7-3: a transaction that delays a drop already lacks the partition (open)
+# gaps7-3: a transaction that delays a drop already lacks the partition
 
 - **Found by:** A model tester of the core.
 - **Symptom:** A transaction has read a partition, so its `DROP` waits. The transaction then gets 42P01 for the partition's name, and 23514 for a row
@@ -7,4 +7,6 @@
   filters of relations that this catalog has.
 - **Not attempted:** Success needs a catalog per transaction. With 40001 instead, the retry would follow the drop and get the same two errors.
 - **Way around:** Drop a partition once no client names or writes it.
-- **Test:** `TransactionIsolationTest.usesAPartitionOrGetsARetryableErrorWhileDelayingItsDrop` is expected to fail.
+- **Test:** `TransactionIsolationTest.usesAPartitionOrGetsARetryableErrorWhileDelayingItsDrop`.
+
+**Fixed** by the [vote before a drop](../drop-vote.md): the partition stays in the catalog while the drop waits. The test is now `usesAPartitionWhileDelayingItsDrop`.

@@ -10,8 +10,11 @@
 
 **Remaining.** The wait for a drop is no edge of the deadlock detector, so a cycle through a row of another table ends with 40001 after 30 s.
 The scan waits in its gateway, which reports no waits to the shards. Letting it proceed would show dropped rows again (history-1). No fix was
-attempted; `SchemaStatementTest.endsACycleThroughAScanThatWaitsForADrop` is expected to fail.
+attempted; `SchemaStatementTest.endsACycleThroughAScanThatWaitsForADrop`.
 
 **Cost.** One more query for each constraint name.
 
 **Tests.** In `clients2/`: `scan_deadlocks_with_pending_drop.py`, `transaction_state_misses_shards.py`, `rerun_after_failed_migration_is_refused.py`.
+
+**That cycle was later removed** by the [vote before a drop](../drop-vote.md): no scan waits for a drop that waits for a client. The test is now
+`scansATableWhileItsDropWaitsForTheScannersLock`.

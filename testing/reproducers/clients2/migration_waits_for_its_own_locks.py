@@ -115,7 +115,7 @@ def run_owned_cases(executor):
         run_beside_query(cluster, executor, {cluster.gateway_url: [None, "40001"]}, query, ddl)
         ddl = "DROP TABLE events_2; CREATE TABLE events_3 PARTITION OF events FOR VALUES FROM (3) TO (4)"
         query = "BEGIN; SELECT FROM events; TABLE carriers; COMMIT"
-        run_beside_query(cluster, executor, {cluster.gateway_url: [None, "40001"]}, query, ddl)
+        run_beside_query(cluster, executor, {cluster.gateway_url: ["40P01"]}, query, ddl)
         check_replaced_function(connection)
 
 

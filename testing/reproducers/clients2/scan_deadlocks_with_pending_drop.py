@@ -15,20 +15,20 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
-from trial_support import IS_CONTROL, Cluster, create_table, exit_with_verdict, log_message, wait_until
+from trial_support import IS_CONTROL, Cluster, create_table, exit_with_verdict, log_message, start_waiting_drop
 
 UPDATE_DAY = "UPDATE events SET amount = 1 WHERE day = {}"
 TIMEOUT_SECONDS = 10
 COUNT = "SELECT count(*) FROM {table}"
 # By table: the partition count, the isolation level, the first statement, and (query, accepted results) after the DROP.
 OPEN_TRANSACTION_CASES = {
-    "scanned": (3, "REPEATABLE READ", COUNT, [(COUNT + " WHERE day < 2", [20]), (COUNT, [30, "40001"])]),
-    "shared_shard": (6, "REPEATABLE READ", COUNT, [(COUNT, [30]), (COUNT + " WHERE day = 2", [10, "40001"])]),
+    "scanned": (3, "REPEATABLE READ", COUNT, [(COUNT + " WHERE day < 2", [20]), (COUNT, [30])]),
+    "shared_shard": (6, "REPEATABLE READ", COUNT, [(COUNT, [30]), (COUNT + " WHERE day = 2", [10])]),
     "written": (
         6,
         "READ COMMITTED",
         "INSERT INTO {table} VALUES (2, 99)",
-        [(COUNT, [31]), (COUNT + " WHERE day = 2", [11, "40001"])],
+        [(COUNT, [31]), (COUNT + " WHERE day = 2", [11])],
     ),
     "other_shard": (6, "REPEATABLE READ", COUNT + " WHERE day = 0", [(COUNT, [30, "40001"])]),
     "read_committed": (3, "READ COMMITTED", COUNT + " WHERE day = 0", [(COUNT, [20, 30])]),
@@ -49,17 +49,18 @@ def count_rows(connection, query):
         return error.sqlstate
 
 
-def check_open_transactions(executor, operator, client, monitor):
+def check_open_transactions(executor, operator, client):
     failures = []
     for table, (partition_count, level, first_statement, queries) in OPEN_TRANSACTION_CASES.items():
         create_table(operator, table, "id int", partition_count)
         operator.execute(f"INSERT INTO {table} SELECT id % 3, id FROM generate_series(1, 30) id")
         client.execute(f"BEGIN ISOLATION LEVEL {level}; {first_statement.format(table=table)}")
-        drop = executor.submit(operator.execute, f"DROP TABLE {table}_2")
         if first_statement.endswith("day = 0"):
-            drop.result()  # The transaction has no lock on the partition's shard.
-        listed = f"SELECT FROM lockstep.partitions WHERE partition_name = '{table}_2'"
-        wait_until(lambda: not monitor.execute(listed).fetchall(), 20, "the record of the DROP", 0.05)
+            # The transaction has no lock on the partition's shard.
+            drop = executor.submit(operator.execute, f"DROP TABLE {table}_2")
+            drop.result()
+        else:
+            drop = start_waiting_drop(executor, operator, f"DROP TABLE {table}_2")
         for query, expected in queries:
             if (result := count_rows(client, query.format(table=table))) not in expected:
                 failures.append(f"{query.format(table=table)} gave {result}, expected one of {expected}")
@@ -94,16 +95,14 @@ def check_recreated_partition(operator, client):
 
 def run_trial():
     with ThreadPoolExecutor(3) as executor, Cluster() as cluster:
-        operator, holder, waiter, monitor = (cluster.open_connection() for _ in range(4))
+        operator, holder, waiter = (cluster.open_connection() for _ in range(3))
         create_table(operator, "events", "id int, amount int", partition_count=6)
         operator.execute("INSERT INTO events SELECT day, 1, 0 FROM generate_series(0, 5) day")
         holder.execute(f"BEGIN; {UPDATE_DAY.format(2)}")
         if IS_CONTROL:
             holder.execute("SELECT FROM events WHERE day = 1")
         waiter.execute(f"BEGIN; {UPDATE_DAY.format(1)}")
-        drop = executor.submit(execute_statement, operator, "DROP TABLE events_1")
-        query = "SELECT FROM lockstep.partitions WHERE partition_name = 'events_1'"
-        wait_until(lambda: not monitor.execute(query).fetchall(), 20, "the record of the DROP")
+        drop = start_waiting_drop(executor, operator, "DROP TABLE events_1")
         update = executor.submit(execute_statement, waiter, f"{UPDATE_DAY.format(2)}; ROLLBACK")
         time.sleep(0.5)
         scan = executor.submit(execute_statement, holder, "SELECT count(*) FROM events; ROLLBACK")
@@ -115,7 +114,7 @@ def run_trial():
         log_message("update:", update.result())
         waiter.execute("ROLLBACK")
         log_message("drop:", drop.result())
-        failures = check_open_transactions(executor, operator, holder, monitor)
+        failures = check_open_transactions(executor, operator, holder)
         return "; ".join(failures + check_recreated_partition(operator, holder))
 
 

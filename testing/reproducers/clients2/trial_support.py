@@ -5,7 +5,7 @@ import traceback
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from common import AdoptedCluster, Cluster, log_message, wait_until  # noqa: F401
+from common import AdoptedCluster, Cluster, log_message, start_waiting_drop, wait_until  # noqa: F401
 
 IS_CONTROL = "--control" in sys.argv
 

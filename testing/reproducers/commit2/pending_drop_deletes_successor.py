@@ -1,7 +1,7 @@
 """The record of a waiting DROP deletes another relation that a direct client has given the same name.
 
-A direct client's transaction has read events, so a DROP TABLE events_0 through the gateway waits. The transaction
-then replaces events_0 by a new partition with 1,000 rows (the usual reload), and commits after the DROP's 40003,
+A DROP TABLE events_0 through the gateway is recorded, but its shard is stalled. After the DROP's 40003, a direct
+client replaces events_0 by a new partition with 1,000 rows (the usual reload),
 while the agent is down. A DROP that follows a replacement must still drop the new relation.
 
 Expected: the record drops only the relation that it was written for, so the 1,000 rows remain.
@@ -24,14 +24,14 @@ def run_trial():
             "CREATE TABLE events_1 PARTITION OF events FOR VALUES FROM (1) TO (2)"
         )
         cluster.adopt_table("events")
-        direct.execute("BEGIN; SELECT count(*) FROM events")
-        result = cluster.log_statement("DROP TABLE events_0")
-        if not result.startswith("ERROR 40003"):
-            raise RuntimeError(f"the DROP got {result}")
-        agents = [node["name"] for node in cluster.read_json("cluster.json")["nodes"] if node["shardIds"]]
-        cluster.kill_nodes(agents)
+        with cluster.stall_drops():
+            result = cluster.log_statement("DROP TABLE events_0")
+            if not result.startswith("ERROR 40003"):
+                raise RuntimeError(f"the DROP got {result}")
+            agents = [node["name"] for node in cluster.read_json("cluster.json")["nodes"] if node["shardIds"]]
+            cluster.kill_nodes(agents)
         direct.execute(
-            f"DROP TABLE events_0; CREATE TABLE {'events_new' if IS_CONTROL else 'events_0'} PARTITION OF events"
+            f"BEGIN; DROP TABLE events_0; CREATE TABLE {'events_new' if IS_CONTROL else 'events_0'} PARTITION OF events"
             " FOR VALUES FROM (0) TO (1); INSERT INTO events SELECT 0, generate_series(1, 1000); COMMIT"
         )
         cluster.start_nodes(agents)

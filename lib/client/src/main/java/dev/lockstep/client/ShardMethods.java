@@ -130,8 +130,8 @@ public final class ShardMethods {
       implements ValidateResult {}
 
   /**
-   * With {@code ignoresDrops}, a drop that waits for a reader does not delay the answer. With a
-   * {@code tableId}, no other table does.
+   * With {@code ignoresDrops}, an unapplied drop does not delay the answer. With a {@code tableId},
+   * no other table does.
    */
   public record SyncRequest(
       int shardId,

@@ -89,7 +89,15 @@ final class ShardSnapshot implements AutoCloseable {
   static Connection openConnection(SqlEndpoint endpoint) throws SQLException {
     Connection connection =
         endpoint.openConnection(
-            Map.of("currentSchema", "pg_catalog", "socketTimeout", "300", "loginTimeout", "30"));
+            Map.of(
+                "ApplicationName",
+                "lockstep_backup",
+                "currentSchema",
+                "pg_catalog",
+                "socketTimeout",
+                "300",
+                "loginTimeout",
+                "30"));
     Jdbc.execute(connection, "SET TimeZone = 'UTC'");
     return connection;
   }

@@ -5,8 +5,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Another transaction that has locked a table or one of its partitions.
@@ -20,6 +22,7 @@ public record LockHolder(
     String transactionId,
     int pid,
     Kind kind,
+    String applicationName,
     List<String> modes,
     Duration age,
     Duration idleTime,
@@ -81,7 +84,7 @@ public record LockHolder(
         SELECT virtualtransaction, pid, mode,
           granted AND locktype = 'relation' AND mode <> 'SIReadLock'
             AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-            AND relation IN (SELECT to_regclass(?)::oid
+            AND relation IN (SELECT to_regclass(name)::oid FROM unnest(?::text[]) name
               UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = (SELECT to_regclass(?))) AS on_table
         FROM pg_locks WHERE pid IS DISTINCT FROM pg_backend_pid()),
       holders AS (
@@ -101,11 +104,12 @@ public record LockHolder(
         coalesce(modes, '{}') AS modes,
         extract(epoch FROM clock_timestamp() - xact_start) * 1000,
         CASE WHEN state <> 'active' THEN extract(epoch FROM clock_timestamp() - state_change) * 1000 END,
-        pid IN (TABLE blocking)
+        pid IN (TABLE blocking), coalesce(application_name, '')
       FROM holders LEFT JOIN pg_stat_activity USING (pid) ORDER BY xact_start
       """;
 
   private static final int MAX_DESCRIBED_COUNT = 5;
+  private static final Pattern WORK_NAMESPACE = Pattern.compile("lockstep_t\\d+_w\\d+");
 
   /**
    * Returns the holders that conflict with a lock on {@code table} in {@code mode}, oldest first.
@@ -123,6 +127,19 @@ public record LockHolder(
    */
   static List<LockHolder> readHolders(Connection connection, String table, int waiterPid)
       throws SQLException {
+    return queryHolders(connection, List.of(table), table, waiterPid);
+  }
+
+  /** Returns the holders of any lock on the quoted {@code relations}, without their partitions. */
+  public static List<LockHolder> readRelationHolders(Connection connection, List<String> relations)
+      throws SQLException {
+    return queryHolders(connection, relations, null, 0);
+  }
+
+  /** The holders of the partitions of {@code parent} are included. */
+  private static List<LockHolder> queryHolders(
+      Connection connection, List<String> relations, @Nullable String parent, int waiterPid)
+      throws SQLException {
     return Jdbc.queryList(
         connection,
         QUERY,
@@ -131,13 +148,14 @@ public record LockHolder(
                 row.getString(1),
                 row.getInt(2),
                 Kind.valueOf(row.getString(3)),
+                row.getString(8),
                 VerbatimSql.getStrings(row, "modes"),
                 Duration.ofMillis((long) row.getDouble(5)),
                 Duration.ofMillis((long) row.getDouble(6)),
                 row.getBoolean(7)),
         waiterPid,
-        table,
-        table);
+        relations.toArray(String[]::new),
+        parent);
   }
 
   /** Returns a bounded text such as "backend pids [7, 9]: a client, a superuser". */
@@ -150,6 +168,22 @@ public record LockHolder(
                 .map(holder -> holder.kind.description)
                 .distinct()
                 .collect(Collectors.joining(", ")));
+  }
+
+  /** Returns a text such as {@code a client, application "psql", open for 12 s}. */
+  public String describeSession() {
+    return kind.description
+        + (applicationName.isEmpty() ? "" : ", application \"" + applicationName + "\"")
+        + (age.isZero() ? "" : ", open for " + age.toSeconds() + " s");
+  }
+
+  public boolean isLong() {
+    return age.compareTo(LockPolicy.LONG_TRANSACTION_AGE) >= 0;
+  }
+
+  /** Returns whether it is a session of a change or move, which is named after its namespace. */
+  public boolean belongsToChange() {
+    return WORK_NAMESPACE.matcher(applicationName).matches();
   }
 
   public boolean isAutovacuum() {

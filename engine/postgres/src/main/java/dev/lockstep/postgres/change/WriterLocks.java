@@ -13,12 +13,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import org.postgresql.PGConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +77,9 @@ public final class WriterLocks {
   public static final String SET_SHORT_LOCK_TIMEOUT =
       "SET LOCAL lock_timeout = " + SHORT_TIMEOUT.toMillis();
 
-  private static final Duration MAX_TIMEOUT = Duration.ofMillis(640);
+  /** The longest wait for one lock behind which clients queue. */
+  public static final Duration MAX_TIMEOUT = Duration.ofMillis(640);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
   private static final int ATTEMPTS_PER_TIMEOUT = 4;
   private static final int MAX_LONG_WAIT_COUNT = 3;
@@ -341,61 +340,19 @@ public final class WriterLocks {
     }
   }
 
-  /** Stays in the lock queue while it terminates blockers, so that no new blocker is admitted. */
   private void lockAndTerminateBlockers(
       Connection connection, LockedTransaction transaction, LockPolicy policy)
       throws SQLException, InterruptedException {
-    long startNanos = System.nanoTime();
-    int pid = connection.unwrap(PGConnection.class).getBackendPID();
-    CountDownLatch lockedSectionEnded = new CountDownLatch(1);
-    Thread.ofVirtual()
-        .name("lock-blocker-terminator")
-        .start(
-            () -> {
-              try {
-                while (!lockedSectionEnded.await(SHORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-                  terminateBlockers(
-                      transaction.table(),
-                      pid,
-                      policy,
-                      Duration.ofNanos(System.nanoTime() - startNanos));
-                }
-              } catch (SQLException | InterruptedException failure) {
-                LOG.warn(
-                    "cannot terminate the sessions that block a lock on {}",
-                    transaction.table(),
-                    failure);
-              }
-            });
-    try {
+    BlockerTerminator.Monitor monitor =
+        query ->
+            connections.callWithConnection(
+                other -> {
+                  query.run(other);
+                  return true;
+                });
+    try (var _ = new BlockerTerminator(connection, transaction.table(), policy, monitor)) {
       runLockedSection(connection, transaction, MAX_TIMEOUT);
-    } finally {
-      lockedSectionEnded.countDown();
     }
-  }
-
-  private void terminateBlockers(String table, int waiterPid, LockPolicy policy, Duration waitTime)
-      throws SQLException, InterruptedException {
-    connections.callWithConnection(
-        connection -> {
-          for (LockHolder holder : LockHolder.readHolders(connection, table, waiterPid)) {
-            if (holder.blocksWaiter() && policy.terminatesHolder(holder, waitTime)) {
-              // The transaction may have ended since the query.
-              Jdbc.queryList(
-                      connection,
-                      "SELECT pid, pg_terminate_backend(pid) FROM unnest(pg_blocking_pids(?)) pid"
-                          + " WHERE pid = ?",
-                      row -> row.getInt(1),
-                      waiterPid,
-                      holder.pid())
-                  .forEach(
-                      pid ->
-                          LOG.warn(
-                              "terminated backend {}, which blocked a lock on {}", pid, table));
-            }
-          }
-          return true;
-        });
   }
 
   /** Waits until the transactions that now block the lock of {@code transaction} have ended. */

@@ -5,9 +5,9 @@ import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Namespaces;
-import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.SqlFailures;
@@ -19,19 +19,10 @@ import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.key.BoundCodec;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 
 /** Creates and drops one managed table and its partitions, in the caller's transaction. */
 public record TableDdl(String namespace, String tableName) {
-
-  private static final String QUERY_HAS_LONG_READER =
-      """
-      SELECT EXISTS (
-        SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
-        WHERE granted AND mode = 'AccessShareLock' AND relation IN (?::regclass, ?::regclass)
-          AND datname = current_database() AND pid <> pg_backend_pid()
-          AND xact_start < clock_timestamp() - interval '1 s')
-      """;
-
   public static TableDdl ofManagedTable(long tableId, String tableName) {
     return new TableDdl(Namespaces.getLive(tableId), tableName);
   }
@@ -158,35 +149,18 @@ public record TableDdl(String namespace, String tableName) {
                 privilegeStatement));
   }
 
-  /** Drops a partition, or fails with 55P03 rather than hold up clients behind a long query. */
-  public void dropPartition(Connection connection, String partitionName) throws SQLException {
-    dropRelation(connection, qualifyName(namespace, partitionName));
+  /** Drops a partition; see {@link DropLocks#dropRelations} for its effect on clients. */
+  public void dropPartition(
+      Connection connection, String partitionName, ConnectionSource monitorSource)
+      throws SQLException {
+    new DropLocks(getTable(), List.of(qualifyName(namespace, partitionName)))
+        .dropRelations(connection, monitorSource);
   }
 
   /** Drops the table and its namespace, with the lock behavior of {@link #dropPartition}. */
-  public void dropTable(Connection connection) throws SQLException {
-    dropRelation(connection, getTable());
+  public void dropTable(Connection connection, ConnectionSource monitorSource) throws SQLException {
+    new DropLocks(getTable(), List.of()).dropRelations(connection, monitorSource);
     Jdbc.execute(connection, "DROP SCHEMA " + quoteIdentifier(namespace));
-  }
-
-  private void dropRelation(Connection connection, String relation) throws SQLException {
-    if (Jdbc.queryOne(
-        connection, QUERY_HAS_LONG_READER, row -> row.getBoolean(1), getTable(), relation)) {
-      // Each request for the lock would delay every client of the table until its timeout.
-      throw new SQLException(
-          "a long transaction delays the drop of " + relation, SqlState.LOCK_NOT_AVAILABLE);
-    }
-    Jdbc.execute(
-        connection,
-        """
-        %1$s; LOCK TABLE ONLY %2$s, %3$s IN SHARE UPDATE EXCLUSIVE MODE;
-        %4$s; DROP TABLE %3$s
-        """
-            .formatted(
-                WriterLocks.SET_LONG_LOCK_TIMEOUT,
-                getTable(),
-                relation,
-                WriterLocks.SET_SHORT_LOCK_TIMEOUT));
   }
 
   /** Returns the FOR VALUES clause with which {@code partition} is attached on its shard. */

@@ -54,15 +54,8 @@ public interface RoutingContext extends CatalogContext {
     return List.of();
   }
 
-  /**
-   * Throws 40001 if the statement, which can match the lost {@code partition}, would miss its rows.
-   *
-   * @param readsShard whether the statement reads {@code table} on that partition's shard
-   */
-  default void checkLostPartition(Table table, Partition partition, boolean readsShard) {}
-
-  /** Ensures that the statement sees the rows of all the lost {@code partitions}, or of none. */
-  default void checkDropsAgree(Table table, List<Partition> partitions) {}
+  /** Throws 40001 if the statement, which can match the lost {@code partition}, needs its rows. */
+  default void checkLostPartition(Table table, Partition partition) {}
 
   /** Like {@link #mayHavePendingDrop}, but reads the metadata instead of the cached catalog. */
   default boolean confirmPendingDrop(Table table) {

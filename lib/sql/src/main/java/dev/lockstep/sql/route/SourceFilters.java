@@ -105,28 +105,22 @@ final class SourceFilters {
       }
       shardIdsBySource.add(selection.shardIds());
     }
-    for (int index = 0; index < sources.size(); index++) {
-      checkLostPartitions(sources.get(index), shardIdsBySource.get(index), evaluator, context);
-      awaitDrops(sources.get(index), shardIdsBySource, evaluator, context);
+    for (Source source : sources) {
+      checkLostPartitions(source, evaluator, context);
+      awaitDrops(source, shardIdsBySource, evaluator, context);
     }
     return shardIdsBySource;
   }
 
-  private void checkLostPartitions(
-      Source source, BitSet shardIds, KeyEvaluator evaluator, RoutingContext context) {
+  private void checkLostPartitions(Source source, KeyEvaluator evaluator, RoutingContext context) {
     Table table = source.relation().table();
     Partition named = source.relation().partition();
-    List<Partition> matched = new ArrayList<>();
     for (Partition lost : context.listLostPartitions(table)) {
       if (named == null
           ? !createFilter(source, lost).selectShards(evaluator).shardIds().isEmpty()
           : named.name().equals(lost.name())) {
-        context.checkLostPartition(table, lost, shardIds.get(lost.shardId()));
-        matched.add(lost);
+        context.checkLostPartition(table, lost);
       }
-    }
-    if (matched.size() > 1) {
-      context.checkDropsAgree(table, matched);
     }
   }
 
@@ -143,7 +137,7 @@ final class SourceFilters {
         findRepeatedParameters(query));
   }
 
-  /** A dropped partition stays attached to its parent for as long as a reader delays the drop. */
+  /** A dropped partition stays attached to its parent until its shard has applied the drop. */
   private void awaitDrops(
       Source source,
       List<BitSet> shardIdsBySource,
@@ -157,8 +151,7 @@ final class SourceFilters {
       BitSet shardIds = combineShards(shardIdsBySource);
       boolean readsShard =
           shardIds.isEmpty() ? dropped.shardId() == 0 : shardIds.get(dropped.shardId());
-      // Another table can lack the writes of the drop's transaction until the drop has ended.
-      if (!readsShard && !query.hasUnmanagedRelations() && query.getTables().size() == 1) {
+      if (!readsShard) {
         continue;
       }
       PartitionFilter filter = createFilter(source, dropped);

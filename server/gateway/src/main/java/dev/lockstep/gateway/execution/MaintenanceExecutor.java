@@ -17,7 +17,6 @@ import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
-import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.MaintenanceStatement;
@@ -191,13 +190,8 @@ record MaintenanceExecutor(Session session) {
     try {
       MaintenanceStatus status;
       do {
-        session.getCancellation().checkNotRequested();
-        status =
-            shards.call(
-                request.shardId(),
-                MaintenanceMethods.POLL_STATEMENT,
-                request,
-                Backoff.RETRY_TIMEOUT);
+        session.getCancellation().checkWaitAllowed();
+        status = session.callShard(request.shardId(), MaintenanceMethods.POLL_STATEMENT, request);
       } while (!status.finished());
       return status;
     } finally {

@@ -9,7 +9,6 @@ import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.gateway.routing.StatementTraits;
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.ContendedRows;
-import dev.lockstep.gateway.session.MigrationWrites;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
@@ -237,7 +236,7 @@ final class QueryExecutor {
   private void awaitMigrationWrites(Execution execution, PlannedQuery query, Route route) {
     QueryPlan plan = query.plan();
     boolean readsUnsharded = plan.hasUserRelation() || execution.getTraits().callsUserRoutine();
-    if (plan.readsOnlyCatalog() || plan.getTables().size() < (readsUnsharded ? 1 : 2)) {
+    if (plan.readsOnlyCatalog() || plan.getTables().isEmpty() || !readsUnsharded) {
       return;
     }
     List<Integer> shardIds =
@@ -246,19 +245,11 @@ final class QueryExecutor {
           case Route.InsertSelect insert -> getReadShardIds(insert.source());
           default -> Route.getWriteStatements(route).stream().map(ShardStatement::shardId).toList();
         };
-    long catalogVersion = query.versions().catalogVersion();
-    long dropVersion =
-        plan.getTables().size() > 1
-            ? MigrationWrites.findDropVersion(session, plan.getTables())
-            : -1;
-    for (int shardId : shardIds) {
-      // The other writes of a change's transaction concern only unpartitioned tables.
-      long requiredVersion =
-          readsUnsharded && shardId == Session.HOME_SHARD_ID ? catalogVersion : dropVersion;
+    if (shardIds.contains(Session.HOME_SHARD_ID)) {
       session
           .getServices()
           .migrationWrites()
-          .awaitWrites(session, shardId, requiredVersion, catalogVersion);
+          .awaitWrites(session, query.versions().catalogVersion());
     }
   }
 

@@ -2,13 +2,11 @@ package dev.lockstep.gateway.execution;
 
 import dev.lockstep.client.SequenceMethods;
 import dev.lockstep.client.SequenceMethods.ResidueClass;
-import dev.lockstep.client.ShardClient;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.schema.MembershipCheck;
 import dev.lockstep.gateway.schema.QueuedSequence;
-import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.sql.Lexer;
@@ -130,13 +128,11 @@ record ShardedSequence(Session session, String schema, String name) {
   }
 
   private <Q, R> R callShard(int shardId, RpcMethod<Q, R> method, Q request) {
-    ShardClient client = session.getServices().shardClient();
     long catalogVersion = session.getServices().statements().getRouter().getCatalog().version();
-    client.call(
+    session.callShard(
         shardId,
         ShardMethods.SYNC_CATALOG,
-        new ShardMethods.SyncRequest(shardId, catalogVersion, true, null),
-        Backoff.RETRY_TIMEOUT);
-    return client.call(shardId, method, request, Backoff.RETRY_TIMEOUT);
+        new ShardMethods.SyncRequest(shardId, catalogVersion, true, null));
+    return session.callShard(shardId, method, request);
   }
 }

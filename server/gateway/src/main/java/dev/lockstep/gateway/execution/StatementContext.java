@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.execution;
 
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.query.QueryContext;
@@ -23,6 +24,7 @@ import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.Versions;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -116,9 +118,13 @@ record StatementContext(Session session, Versions versions) implements QueryCont
 
   @Override
   public String getStatusQuery(String viewName) {
-    return viewName.equals("partitions")
-        ? PartitionsView.buildQuery(session.getServices())
-        : ChangesView.buildQuery(session.getServices());
+    return session
+        .getCancellation()
+        .awaitResult(
+            () ->
+                viewName.equals("partitions")
+                    ? PartitionsView.buildQuery(session.getServices())
+                    : ChangesView.buildQuery(session.getServices()));
   }
 
   @Override
@@ -140,7 +146,11 @@ record StatementContext(Session session, Versions versions) implements QueryCont
 
   @Override
   public boolean confirmPartitions(Table table) {
-    boolean followed = DirectPartitions.followPartitions(session.getServices(), table);
+    boolean followed =
+        !table.isAdopted()
+            || session
+                .getCancellation()
+                .awaitResult(() -> DirectPartitions.followPartitions(session.getServices(), table));
     return confirmCatalog() && followed;
   }
 
@@ -161,32 +171,19 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
-  public void checkLostPartition(Table table, Partition partition, boolean readsShard) {
-    session
-        .getTransaction()
-        .getParticipants()
-        .getLostPartitions()
-        .checkStatement(table, partition, readsShard);
-  }
-
-  @Override
-  public void checkDropsAgree(Table table, List<Partition> partitions) {
-    session
-        .getTransaction()
-        .getParticipants()
-        .getLostPartitions()
-        .checkDropsAgree(table, partitions);
+  public void checkLostPartition(Table table, Partition partition) {
+    session.getTransaction().getParticipants().getLostPartitions().checkStatement(table, partition);
   }
 
   @Override
   public void awaitDrop(Table table, Partition partition) {
-    // As in PostgreSQL, a transaction for which the drop may be waiting precedes it.
-    if (!session.getTransaction().hasUsedTable(table.tableId())) {
-      StatementCache statements = session.getServices().statements();
-      statements
-          .getPendingDrops()
-          .confirmDrop(statements.getRouter().getCatalog(), table, partition);
-    }
+    StatementCache statements = session.getServices().statements();
+    Catalog catalog = statements.getRouter().getCatalog();
+    session
+        .getCancellation()
+        .awaitResult(
+            Executors.callable(
+                () -> statements.getPendingDrops().confirmDrop(catalog, table, partition)));
   }
 
   @Override

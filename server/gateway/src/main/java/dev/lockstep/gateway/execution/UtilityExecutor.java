@@ -4,7 +4,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.routing.PlannedQuery;
-import dev.lockstep.gateway.schema.CatalogEditor;
+import dev.lockstep.gateway.schema.DropExecutor;
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.schema.SharedObjectExecutor;
 import dev.lockstep.gateway.session.Participants;
@@ -39,7 +39,7 @@ record UtilityExecutor(Session session) {
 
     new SchemaExecutor(session).prepareForDataAccess(statement);
     if (statement instanceof Statement.DropTable drop && drop.ifExists()) {
-      new CatalogEditor(session).awaitPendingDrops(drop);
+      new DropExecutor(session, drop).awaitPendingDrops();
     } else if (statement instanceof Statement.AlterTable alter) {
       checkNoShardedSequence(alter);
     } else if (statement instanceof Statement.Utility utility) {

@@ -107,6 +107,7 @@ final class MessageLoop {
     if (channel.getDeferredCount() > MAX_DEFERRED_MESSAGES) {
       session.completeDeferredWrites();
     }
+    session.startStatementTimeout();
     PayloadReader payload = message.openPayload();
     switch (message.type()) {
       case FrontendType.PARSE -> extended.handleParse(payload);
@@ -165,6 +166,7 @@ final class MessageLoop {
         texts,
         index -> {
           session.getTransaction().markMultiStatement();
+          session.startStatementTimeout();
           executeStatement(statements.get(index), index == statements.size() - 1);
         });
   }

@@ -58,8 +58,8 @@ public final class PendingDrops {
         } catch (RpcException notApplied) {
           throw new LinkException(
               LinkException.Kind.STALE,
-              "the drop of partition \"%s\" waits for shard %d, or for a transaction that uses its table"
-                  .formatted(partition.name(), shardId));
+              "shard %d has not applied the drop of partition \"%s\""
+                  .formatted(shardId, partition.name()));
         }
         appliedPartitionIds.add(partition.partitionId());
       }

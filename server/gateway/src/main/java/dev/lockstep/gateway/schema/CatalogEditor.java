@@ -8,18 +8,14 @@ import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.CatalogCommand;
-import dev.lockstep.core.metadata.CatalogCommand.RelationId;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.RejectionCode;
 import dev.lockstep.core.model.Catalog;
-import dev.lockstep.core.model.DropRecord;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.ClientErrors;
-import dev.lockstep.gateway.session.CommandTags;
-import dev.lockstep.gateway.session.DirectPartitions;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.QualifiedName;
@@ -29,16 +25,12 @@ import dev.lockstep.sql.key.BoundCodec;
 import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.route.Router;
-import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.PostgresException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -52,20 +44,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Creates and drops managed tables and partitions in the metadata, and waits for their shards.
+ * Creates managed tables and partitions in the metadata, and waits for their shards.
  *
  * @param lastRequestId the id of the command that completes the operation
  * @param startVersion the catalog version before the operation
  */
-public record CatalogEditor(Session session, String lastRequestId, long startVersion) {
+record CatalogEditor(Session session, String lastRequestId, long startVersion) {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogEditor.class);
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration VOTE_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** No table has this id, so a shard that has read the catalog is synchronized for it. */
   private static final long NO_TABLE_ID = 0;
-
-  private record DropTarget(RelationId id, List<Integer> shardIds) {}
 
   CatalogEditor(Session session, String lastRequestId) {
     this(
@@ -74,7 +64,7 @@ public record CatalogEditor(Session session, String lastRequestId, long startVer
         session.getServices().statements().getRouter().getCatalog().version());
   }
 
-  public CatalogEditor(Session session) {
+  CatalogEditor(Session session) {
     this(session, generateRequestId());
   }
 
@@ -117,9 +107,9 @@ public record CatalogEditor(Session session, String lastRequestId, long startVer
             throw refusal;
           }
           // A concurrent command has taken an index name; PostgreSQL may generate another.
-          syncShard(
-              new ShardMethods.SyncRequest(Session.HOME_SHARD_ID, catalogVersion, true, null),
-              SYNC_TIMEOUT);
+          var request =
+              new ShardMethods.SyncRequest(Session.HOME_SHARD_ID, catalogVersion, true, null);
+          session.getCancellation().awaitResult(() -> syncShard(request, SYNC_TIMEOUT));
           createTable(create, catalogVersion);
           return;
         }
@@ -142,10 +132,7 @@ public record CatalogEditor(Session session, String lastRequestId, long startVer
     var request =
         new ShardMethods.ValidateRequest(
             shardId, create.sql(), session.getSessionSettings().getDdlValues());
-    return session
-        .getServices()
-        .shardClient()
-        .call(shardId, ShardMethods.VALIDATE_TABLE, request, Backoff.RETRY_TIMEOUT);
+    return session.callShard(shardId, ShardMethods.VALIDATE_TABLE, request);
   }
 
   /** Throws 0A000 unless every shard resolves the user-defined objects as shard 0 does. */
@@ -209,7 +196,7 @@ public record CatalogEditor(Session session, String lastRequestId, long startVer
     do {
       applied = syncShards(table.tableId(), shardIds, /* ignoresDrops= */ true);
     } while (!applied
-        && !session.getCancellation().isRequested()
+        && session.getCancellation().isWaitAllowed()
         && progress.pollProgress(shardIds));
     if (!applied) {
       throw createUnappliedError(
@@ -261,144 +248,16 @@ public record CatalogEditor(Session session, String lastRequestId, long startVer
     return partitions;
   }
 
-  /** Drops all named relations with one command. */
-  void dropRelations(Statement.DropTable drop) {
-    Set<QualifiedName> missingNames = new LinkedHashSet<>();
-    List<DropTarget> targets = resolveDropTargets(drop, missingNames);
-    while (!targets.isEmpty()) {
-      try {
-        executeCommand(
-            new CatalogCommand.DropRelations(
-                lastRequestId, targets.stream().map(DropTarget::id).distinct().toList()));
-        break;
-      } catch (SqlException refusal) {
-        if (!refusal.getSqlState().equals(SqlState.UNDEFINED_TABLE)) {
-          throw refusal;
-        }
-        // A move has given a partition another id, or a concurrent command has dropped it.
-        session.getServices().statements().refreshRouter();
-        List<DropTarget> refusedTargets = targets;
-        targets = resolveDropTargets(drop, missingNames);
-        if (targets.equals(refusedTargets)) {
-          throw refusal;
-        }
-      }
-    }
-    for (QualifiedName name : missingNames) {
-      session.sendNotice(
-          "NOTICE",
-          SqlState.SUCCESSFUL_COMPLETION,
-          "table \"" + name.name() + "\" does not exist, skipping");
-    }
-    Map<Long, Set<Integer>> shardIdsByTable = new TreeMap<>();
-    for (DropTarget target : targets) {
-      shardIdsByTable
-          .computeIfAbsent(target.id().tableId(), _ -> new TreeSet<>())
-          .addAll(target.shardIds());
-    }
-    shardIdsByTable.forEach((tableId, shardIds) -> awaitDrop(drop, tableId, List.copyOf(shardIds)));
-    awaitPendingDrops(drop);
-  }
-
-  /** Waits until the shards have applied earlier drops of the names in {@code drop}. */
-  public void awaitPendingDrops(Statement.DropTable drop) {
-    Set<String> names = drop.tables().stream().map(QualifiedName::name).collect(Collectors.toSet());
-    for (DropRecord pending : getRouter().getCatalog().listPendingDrops()) {
-      Partition partition = pending.partition();
-      if (partition != null
-          && (names.contains(partition.name())
-              || (partition.parent() != null && names.contains(partition.parent().name())))
-          && getAllShardIds().contains(partition.shardId())) {
-        awaitDrop(drop, pending.tableId(), List.of(partition.shardId()));
-      }
-    }
-  }
-
-  private void awaitDrop(Statement.DropTable drop, long tableId, List<Integer> shardIds) {
-    if (!syncShards(tableId, shardIds, /* ignoresDrops= */ false)) {
-      throw createUnappliedError(
-          drop.tables().stream()
-              .map(name -> "\"" + name.name() + "\"")
-              .collect(Collectors.joining(", ", "the drop of ", "")),
-          Backoff.RETRY_TIMEOUT);
-    }
-  }
-
-  /** Adds the names that IF EXISTS skips to {@code missingNames}. */
-  private List<DropTarget> resolveDropTargets(
-      Statement.DropTable drop, Set<QualifiedName> missingNames) {
-    List<DropTarget> targets = new ArrayList<>();
-    for (QualifiedName name : drop.tables()) {
-      NameResolver.RangeRelation range = getRouter().findRange(name);
-      ManagedRelation relation = range == null ? getRouter().findRelation(name) : null;
-      if (range != null) {
-        List<Integer> leafShardIds =
-            range.table().findPartitions(range.range().lowerBound()).stream()
-                .map(Partition::shardId)
-                .toList();
-        // A recovery of the metadata reads the ranges from any one shard.
-        List<Integer> shardIds =
-            leafShardIds.isEmpty() ? List.of(Session.HOME_SHARD_ID) : leafShardIds;
-        targets.add(
-            new DropTarget(
-                new RelationId(range.table().tableId(), range.range().partitionId()), shardIds));
-      } else if (relation != null) {
-        if (relation.partition() == null && relation.table().isAdopted()) {
-          throw SqlException.createUnsupported(
-              "adopted table \"" + name + "\" cannot be dropped through a gateway",
-              "Run lockstep release, then drop it on each server.");
-        }
-        checkPartitionNamespace(relation);
-        Partition partition = relation.partition();
-        if (partition != null && relation.table().isAdopted()) {
-          DirectPartitions.identifyPartition(session.getServices(), partition);
-        }
-        long tableId = relation.table().tableId();
-        targets.add(
-            partition == null
-                ? new DropTarget(new RelationId(tableId, null), getAllShardIds())
-                : new DropTarget(
-                    new RelationId(tableId, partition.partitionId()),
-                    List.of(partition.shardId())));
-      } else if (drop.ifExists()) {
-        missingNames.add(name);
-      } else {
-        throw createUndefinedRelation(name);
-      }
-    }
-    return targets;
-  }
-
-  /** The catalog lacks the schema of a partition, and an agent drops only those in its table's. */
-  private void checkPartitionNamespace(ManagedRelation relation) {
-    Partition partition = relation.partition();
-    if (partition == null || !relation.table().isAdopted()) {
-      return;
-    }
-    String sql =
-        """
-        SELECT FROM pg_catalog.pg_inherits JOIN pg_catalog.pg_class c ON c.oid = inhrelid
-        WHERE inhparent = pg_catalog.to_regclass(%s) AND relname = %s AND pg_catalog.to_regclass(%s) IS NULL
-        """
-            .formatted(
-                Sql.quoteLiteral(relation.getParentName()),
-                Sql.quoteLiteral(partition.name()),
-                Sql.quoteLiteral(relation.getQualifiedName()));
-    try (ShardSession shard = session.openShardSession(partition.shardId())) {
-      if (CommandTags.parseRowCount(shard.executeSql(sql).awaitCompletion()) > 0) {
-        throw SqlException.createUnsupported(
-            "partition \"%s\" is not in the schema of its table".formatted(partition.name()),
-            "Drop it directly on the server of shard " + partition.shardId() + ".");
-      }
-    }
-  }
-
-  private static SqlException createUnappliedError(String subject, Duration timeout) {
+  SqlException createUnappliedError(String subject, Duration timeout) {
     return new SqlException(
         SqlState.STATEMENT_COMPLETION_UNKNOWN,
-        "%s is recorded, but a shard has not applied it within %d s"
-            .formatted(subject, timeout.toSeconds()),
-        "It completes when the shard is available and no transaction uses the table.");
+        "%s is recorded, but a shard has not applied it %s"
+            .formatted(
+                subject,
+                session.getCancellation().isWaitAllowed()
+                    ? "within " + timeout.toSeconds() + " s"
+                    : "before the statement was canceled"),
+        "It completes when the shard is available.");
   }
 
   /** Returns those of {@code names} that relations in schema public of the home shard have. */
@@ -448,28 +307,42 @@ public record CatalogEditor(Session session, String lastRequestId, long startVer
    * return, the router has the effect of {@code command}.
    */
   private void executeCommand(CatalogCommand command) {
-    MetadataClient metadata = session.getServices().metadata();
     long dropDeadline = System.nanoTime() + SYNC_TIMEOUT.toNanos();
+    while (!tryCommand(command, System.nanoTime() - dropDeadline < 0)) {
+      session.getCancellation().checkWaitAllowed();
+      LockSupport.parkNanos(VOTE_POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /**
+   * Returns false, without an effect, during a change's vote, and if {@code toleratesPendingDrop}
+   * also while a dropped partition reserves the name or bounds.
+   */
+  boolean tryCommand(CatalogCommand command, boolean toleratesPendingDrop) {
+    MetadataClient metadata = session.getServices().metadata();
     try {
-      while (metadata.execute(command, Backoff.RETRY_TIMEOUT)
-          instanceof CommandResult.Rejected(RejectionCode code, String message)) {
-        if (code != RejectionCode.VOTE_OPEN
-            && (code != RejectionCode.DROP_PENDING || System.nanoTime() - dropDeadline > 0)) {
-          // The cause can be an earlier attempt of this command, which a recovery has kept.
-          refreshAfterCommand();
-          throw new SqlException(
-              code.getSqlState(),
-              message,
-              code == RejectionCode.DROP_PENDING
-                  ? "That drop completes when the shard is available and no transaction uses the"
-                      + " table."
-                  : null);
+      CommandResult result =
+          session
+              .getCancellation()
+              .awaitInterruptibleResult(() -> metadata.execute(command, Backoff.RETRY_TIMEOUT));
+      if (result instanceof CommandResult.Rejected(RejectionCode code, String message)) {
+        if (code == RejectionCode.VOTE_OPEN
+            || (code == RejectionCode.DROP_PENDING && toleratesPendingDrop)) {
+          return false;
         }
-        session.getCancellation().checkNotRequested();
-        LockSupport.parkNanos(VOTE_POLL_INTERVAL.toNanos());
+        // The cause can be an earlier attempt of this command, which a recovery has kept.
+        refreshAfterCommand();
+        throw new SqlException(
+            code.getSqlState(),
+            message,
+            code == RejectionCode.DROP_PENDING
+                ? "That drop completes when the shard is available."
+                : null);
       }
       refreshAfterCommand();
-    } catch (MetadataUnavailableException failure) {
+      return true;
+    } catch (MetadataUnavailableException | PostgresException failure) {
+      // The latter is a cancel request or the statement timeout.
       throw ClientErrors.createUnknownOutcome(failure);
     }
   }
@@ -482,10 +355,11 @@ public record CatalogEditor(Session session, String lastRequestId, long startVer
   /** Reads the newest catalog; throws {@link MetadataUnavailableException} after the retries. */
   void refreshCatalog() {
     long deadline = System.nanoTime() + Backoff.RETRY_TIMEOUT.toNanos();
-    while (System.nanoTime() - deadline < 0 && !session.getCancellation().isRequested()) {
+    while (System.nanoTime() - deadline < 0) {
       if (session.refreshCatalog()) {
         return;
       }
+      session.getCancellation().checkWaitAllowed();
     }
     session.getServices().statements().refreshRouter();
   }
@@ -504,12 +378,24 @@ public record CatalogEditor(Session session, String lastRequestId, long startVer
    * Returns whether all shards have applied the catalog. The others create its relations before
    * they serve a statement routed by it.
    */
-  private boolean syncShards(long tableId, List<Integer> shardIds, boolean ignoresDrops) {
+  boolean syncShards(long tableId, List<Integer> shardIds, boolean ignoresDrops) {
     return countSyncedShards(tableId, shardIds, ignoresDrops, Backoff.RETRY_TIMEOUT)
         == shardIds.size();
   }
 
+  /** Returns 0 after a cancel request or the statement timeout, which cannot undo the command. */
   private long countSyncedShards(
+      long tableId, List<Integer> shardIds, boolean ignoresDrops, Duration timeout) {
+    try {
+      return session
+          .getCancellation()
+          .awaitResult(() -> syncInParallel(tableId, shardIds, ignoresDrops, timeout));
+    } catch (PostgresException cancellation) {
+      return 0;
+    }
+  }
+
+  private long syncInParallel(
       long tableId, List<Integer> shardIds, boolean ignoresDrops, Duration timeout) {
     long catalogVersion = getRouter().getCatalog().version();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

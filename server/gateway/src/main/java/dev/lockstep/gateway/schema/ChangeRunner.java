@@ -13,12 +13,13 @@ import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.StatementSplitter;
+import dev.lockstep.wire.PostgresException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Submits DDL as a change and waits for its outcome. A cancel request cancels the change; a lost
- * connection does not.
+ * Submits DDL as a change and waits for its outcome. A cancel request or the statement timeout
+ * cancels the change; a lost connection does not.
  */
 record ChangeRunner(Session session) {
   static List<String> listTexts(List<Statement> statements) {
@@ -44,10 +45,10 @@ record ChangeRunner(Session session) {
       throw createUnknownOutcome(changeId, "the gateway is stopping");
     }
     switch (status.state()) {
-      case COMMITTED -> session.refreshCatalog();
+      case COMMITTED -> tryRefreshCatalog();
       case ABORTED ->
           throw new SqlException(
-              session.getCancellation().isRequested()
+              !session.getCancellation().isWaitAllowed()
                   ? SqlState.QUERY_CANCELED
                   : AbortReasons.findSqlState(String.valueOf(status.reason()))
                       .orElse(SqlState.TRANSACTION_ROLLBACK),
@@ -76,27 +77,42 @@ record ChangeRunner(Session session) {
           session.getChannel().flush();
         });
     try {
-      return changes.awaitOutcome(
-          request.changeId(),
-          ChangeClient.DEFAULT_QUORUM_TIMEOUT,
-          _ -> forwardCancel(request.changeId()));
+      return awaitOutcome(request.changeId());
     } catch (SqlException | RpcException failure) {
       throw createUnknownOutcome(request.changeId(), failure.getMessage());
     }
   }
 
-  private void forwardCancel(String changeId) {
-    if (session.getCancellation().isRequested()) {
+  private ChangeStatus awaitOutcome(String changeId) throws InterruptedException {
+    ChangeClient changes = session.getServices().changes();
+    try {
+      return session
+          .getCancellation()
+          .awaitResult(
+              () -> changes.awaitOutcome(changeId, ChangeClient.DEFAULT_QUORUM_TIMEOUT, _ -> {}));
+    } catch (PostgresException cancellation) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
       try {
-        session
-            .getServices()
-            .changes()
-            .applyControl(
-                new ChangeCommand.Cancel(
-                    changeId, "cancelled by the SQL client", System.currentTimeMillis()));
+        changes.applyControl(
+            new ChangeCommand.Cancel(
+                changeId,
+                "cancelled by the SQL client (%s)".formatted(cancellation.getMessage()),
+                System.currentTimeMillis()));
       } catch (SqlException alreadyDecided) {
         // The next status has the outcome.
       }
+      return changes.awaitOutcome(changeId, ChangeClient.DEFAULT_QUORUM_TIMEOUT, _ -> {});
+    }
+  }
+
+  /** The change has committed, so no error may follow. Shards refuse the old catalog. */
+  private void tryRefreshCatalog() {
+    try {
+      session.refreshCatalog();
+    } catch (PostgresException cancellation) {
+      // The read continues in the background.
     }
   }
 

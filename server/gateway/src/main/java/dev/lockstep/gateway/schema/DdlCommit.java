@@ -16,34 +16,41 @@ import java.util.function.Consumer;
 /**
  * Gives a transaction's writes the outcome of its last DDL command. They are prepared first, under
  * a name that identifies the command, so that their shards can finish them without the gateway.
+ *
+ * @param dropsOnly whether all DDL consists of drops, which end promptly after their vote
  */
-record DdlCommit(Session session, DdlTransactionId transactionId) {
+record DdlCommit(Session session, DdlTransactionId transactionId, boolean dropsOnly) {
   private static final String PREPARE_DISABLED_QUERY =
       """
       SELECT WHERE pg_catalog.current_setting('max_prepared_transactions') = '0'
       """;
 
-  /** Runs {@code ddl} with the id that its last command must have. */
-  void commitWithWrites(Consumer<String> ddl) {
+  /**
+   * Runs {@code vote} while the writes can still roll back, and then {@code ddl} with the id that
+   * its last command must have.
+   */
+  void commitWithWrites(Runnable vote, Consumer<String> ddl) {
     Participants participants = session.getTransaction().getParticipants();
     List<ShardSession> writers = participants.getWrittenSessions();
     writers.forEach(DdlCommit::checkPrepareEnabled);
     participants.releaseReaders();
     // A portal keeps its snapshot, for which the copy of an adopted table would wait.
     participants.broadcastSql("CLOSE ALL");
+    vote.run();
     if (writers.isEmpty()) {
       ddl.accept(transactionId.decisionId());
     } else if (transactionId.isChange()) {
       commitWithPreparedWrites(ddl);
     } else {
       String requestId = transactionId.decisionId() + CatalogCommand.PERMANENT_ID_SUFFIX;
-      new DdlCommit(session, new DdlTransactionId(false, requestId)).commitWithPreparedWrites(ddl);
+      new DdlCommit(session, new DdlTransactionId(false, requestId), dropsOnly)
+          .commitWithPreparedWrites(ddl);
     }
   }
 
   private void commitWithPreparedWrites(Consumer<String> ddl) {
     Participants participants = session.getTransaction().getParticipants();
-    PreparedWrites writes = participants.prepareWrites(transactionId);
+    PreparedWrites writes = participants.prepareWrites(transactionId, dropsOnly);
     try {
       ddl.accept(transactionId.decisionId());
     } catch (RuntimeException failure) {

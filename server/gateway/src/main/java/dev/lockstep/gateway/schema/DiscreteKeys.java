@@ -6,7 +6,6 @@ import dev.lockstep.core.model.PartitionKey;
 import dev.lockstep.core.model.PartitionMethod;
 import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
-import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
@@ -48,10 +47,7 @@ final class DiscreteKeys {
             table.schemaVersion(),
             clause.method(),
             clause.column());
-    return switch (session
-        .getServices()
-        .shardClient()
-        .call(request.shardId(), ShardMethods.VALIDATE_KEY, request, Backoff.RETRY_TIMEOUT)) {
+    return switch (session.callShard(request.shardId(), ShardMethods.VALIDATE_KEY, request)) {
       case ShardMethods.ValidKey(PartitionKey key) -> key;
       case ShardMethods.Refusal refusal ->
           throw new SqlException(refusal.sqlState(), refusal.message(), null);

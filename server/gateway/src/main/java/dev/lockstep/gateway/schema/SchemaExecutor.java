@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.MetadataUnavailableException;
@@ -33,6 +35,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Queues DDL on managed tables in the client's transaction and applies it before that commits, so a
@@ -40,8 +43,13 @@ import java.util.stream.Stream;
  * consecutive ALTER TABLE and index statements one change.
  */
 public record SchemaExecutor(Session session) {
-  /** Statements that take effect atomically, under {@code settings}. */
-  private record Group(List<QueuedStatement> statements, SessionSettings settings) {
+  /**
+   * Statements that take effect atomically, under {@code settings}.
+   *
+   * @param drop null unless the statement is a DROP TABLE
+   */
+  private record Group(
+      List<QueuedStatement> statements, SessionSettings settings, @Nullable DropExecutor drop) {
     boolean isChange() {
       return SchemaExecutor.isChange(statements.getFirst().statement());
     }
@@ -303,13 +311,42 @@ public record SchemaExecutor(Session session) {
               ? receipts.generateChangeId(ChangeRunner.listTexts(group.listStatements()))
               : generateId(group));
     }
-    new DdlCommit(session, new DdlTransactionId(groups.getLast().isChange(), commandIds.getLast()))
+    boolean dropsOnly = groups.stream().allMatch(group -> group.drop() != null);
+    new DdlCommit(
+            session,
+            new DdlTransactionId(groups.getLast().isChange(), commandIds.getLast()),
+            dropsOnly)
         .commitWithWrites(
+            () -> {
+              if (hasWrites || groups.size() > 1) {
+                awaitDropApprovals(groups);
+              }
+            },
             lastId -> {
               commandIds.set(commandIds.size() - 1, lastId);
               applyGroups(groups, commandIds);
             });
     receipts.recordCompletion();
+  }
+
+  /**
+   * Lets the drops wait while the transaction has had no effect. Cross-shard reads would wait for
+   * its prepared writes.
+   */
+  private void awaitDropApprovals(List<Group> groups) {
+    SessionSettings currentSettings = session.getSessionSettings();
+    try {
+      for (int index = groups.size() - 1; index >= 0; index--) {
+        DropExecutor drop = groups.get(index).drop();
+        if (drop != null) {
+          activateSettings(groups.get(index));
+          drop.awaitApproval(index == 0);
+        }
+      }
+    } finally {
+      session.setSessionSettings(currentSettings);
+      session.startStatementTimeout();
+    }
   }
 
   private static String generateId(Group group) {
@@ -336,7 +373,7 @@ public record SchemaExecutor(Session session) {
       Group group = groups.get(index);
       boolean isRejected = false;
       try {
-        session.setSessionSettings(group.settings());
+        activateSettings(group);
         applyGroup(group, commandIds.get(index));
       } catch (SqlException
           | PostgresException
@@ -356,6 +393,7 @@ public record SchemaExecutor(Session session) {
                         .formatted(appliedCount));
       } finally {
         session.setSessionSettings(currentSettings);
+        session.startStatementTimeout();
         if (!isRejected) {
           // A change can outlive a failure of this session, and needs its types.
           session.getTransaction().discardRollbackActions();
@@ -364,6 +402,18 @@ public record SchemaExecutor(Session session) {
       appliedCount += group.statements().size();
       session.getTransaction().markDdlApplied();
     }
+  }
+
+  /** As in PostgreSQL, each statement of {@code group} has its own statement_timeout. */
+  private void activateSettings(Group group) {
+    session.setSessionSettings(group.settings());
+    session
+        .getCancellation()
+        .startTimeout(
+            group
+                .settings()
+                .getTimeout("statement_timeout")
+                .multipliedBy(group.statements().size()));
   }
 
   private List<Group> groupStatements(List<QueuedStatement> statements) {
@@ -381,10 +431,17 @@ public record SchemaExecutor(Session session) {
     }
     List<Group> groups = new ArrayList<>();
     if (!sharedStatements.isEmpty()) {
-      groups.add(new Group(sharedStatements, sharedStatements.getFirst().settings()));
+      groups.add(new Group(sharedStatements, sharedStatements.getFirst().settings(), null));
     }
-    lists.forEach(
-        list -> groups.add(new Group(list, new DdlSettings(session).selectSettings(list))));
+    for (List<QueuedStatement> list : lists) {
+      groups.add(
+          new Group(
+              list,
+              new DdlSettings(session).selectSettings(list),
+              list.getFirst().statement() instanceof Statement.DropTable drop
+                  ? new DropExecutor(session, drop)
+                  : null));
+    }
     return groups;
   }
 
@@ -413,7 +470,7 @@ public record SchemaExecutor(Session session) {
       case Statement.CreatePartition _ ->
           editor.createPartitions(
               group.stream().map(Statement.CreatePartition.class::cast).toList());
-      case Statement.DropTable drop -> editor.dropRelations(drop);
+      case Statement.DropTable _ -> requireNonNull(queued.drop()).dropRelations(commandId);
       case Statement.Utility utility when SharedObjectExecutor.isShared(utility) ->
           new SharedObjectExecutor(session).commitStatements(queued.statements());
       default -> new ChangeRunner(session).runChange(commandId, group);

@@ -21,15 +21,12 @@ public final class DirectPartitions {
    *
    * @throws SqlException 40001 if the agent does not answer
    */
-  public static void identifyPartition(GatewayServices services, Partition partition) {
+  public static void identifyPartition(Session session, Partition partition) {
     try {
-      services
-          .shardClient()
-          .call(
-              partition.shardId(),
-              ShardMethods.FOLLOW_PARTITIONS,
-              new ShardMethods.FollowRequest(partition.shardId()),
-              Backoff.RETRY_TIMEOUT);
+      session.callShard(
+          partition.shardId(),
+          ShardMethods.FOLLOW_PARTITIONS,
+          new ShardMethods.FollowRequest(partition.shardId()));
     } catch (RpcException failure) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,

@@ -5,7 +5,6 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
-import dev.lockstep.gateway.routing.PendingDrops;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.query.ManagedRelation;
 import java.util.ArrayList;
@@ -21,7 +20,7 @@ import java.util.stream.Collectors;
  */
 @SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
 public final class LostPartitions {
-  /** A lock on the partition or its parent delays the drop until the transaction ends. */
+  /** A lock on the partition or its parent delays the drop. */
   private static final String QUERY_DELAYS_DROP =
       """
       SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid()
@@ -64,54 +63,28 @@ public final class LostPartitions {
 
   /**
    * Throws 40001 if a statement that can match {@code partition} would miss rows that its
-   * transaction must see: those of its snapshot, or those whose drop it delays.
-   *
-   * @param readsShard whether the statement reads {@code table} on the shard of {@code partition}
+   * transaction must see: those of its snapshot, or those that it has locked. The drop would
+   * terminate the latter transaction anyway.
    */
-  public void checkStatement(Table table, Partition partition, boolean readsShard) {
-    boolean hasSnapshot = !session.getTransaction().getIsolationLevel().startsWith("read ");
-    boolean missesRows =
-        readsShard
-            ? hasSnapshot && !delaysDrop(table, partition)
-            : hasSnapshot || delaysDrop(table, partition);
-    if (missesRows) {
-      throw createDropError(partition);
+  public void checkStatement(Table table, Partition partition) {
+    if (!session.getTransaction().getIsolationLevel().startsWith("read ")
+        || delaysDrop(table, partition)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access due to a concurrent drop of partition \"%s\""
+              .formatted(partition.name()),
+          "Retry the transaction.");
     }
   }
 
-  /**
-   * One DROP can name all {@code partitions}. Waits for their shards if the transaction delays none
-   * of them, and throws 40001 if it delays only some.
-   */
-  public void checkDropsAgree(Table table, List<Partition> partitions) {
-    List<Partition> others =
-        partitions.stream().filter(partition -> !delaysDrop(table, partition)).toList();
-    if (!others.isEmpty() && others.size() < partitions.size()) {
-      throw createDropError(others.getFirst());
-    }
-    PendingDrops drops = session.getServices().statements().getPendingDrops();
-    for (Partition pending : drops.listPartitions(lastCatalog, table)) {
-      if (others.stream().anyMatch(other -> other.partitionId() == pending.partitionId())) {
-        drops.confirmDrop(lastCatalog, table, pending);
-      }
-    }
-  }
-
-  private static SqlException createDropError(Partition partition) {
-    return new SqlException(
-        SqlState.SERIALIZATION_FAILURE,
-        "could not serialize access due to a concurrent drop of partition \"%s\""
-            .formatted(partition.name()),
-        "Retry the transaction.");
-  }
-
+  /** The query also fails if the drop has terminated the transaction on that shard. */
   private boolean delaysDrop(Table table, Partition partition) {
     Participants participants = session.getTransaction().getParticipants();
     // After the drop, a new partition can have the name that the query below resolves.
     boolean isPending =
         lastCatalog.drops().stream()
             .anyMatch(drop -> drop.pending() && drop.getRelationId() == partition.partitionId());
-    if (!isPending || !participants.hasBegun(partition.shardId())) {
+    if (!participants.hasBegun(partition.shardId())) {
       return false;
     }
     participants.completeDeferredWrites();
@@ -121,9 +94,10 @@ public final class LostPartitions {
             Sql.quoteLiteral(relation.getParentName()),
             Sql.quoteLiteral(relation.getQualifiedName()));
     return participants
-        .joinShard(partition.shardId())
-        .executeSql(query)
-        .awaitCompletion()
-        .equals("SELECT 1");
+            .joinShard(partition.shardId())
+            .executeSql(query)
+            .awaitCompletion()
+            .equals("SELECT 1")
+        && isPending;
   }
 }

@@ -416,13 +416,14 @@ public final class Participants {
   /**
    * Prepares all written shards. The caller finishes them; {@link #commitShards} no longer does.
    */
-  public PreparedWrites prepareWrites(DdlTransactionId transactionId) {
+  public PreparedWrites prepareWrites(DdlTransactionId transactionId, boolean dropsOnly) {
     List<Participant> writers = getWriters();
     List<ShardSession> sessions = getWrittenSessions();
     commitSequenceUse(writers);
     // An earlier change can delay a catalog request for hours. Without rows of a sharded table, its
     // transaction need not delay snapshot barriers meanwhile.
-    boolean delaysBarriers = transactionId.isChange() || session.getTransaction().hasUsedAnyTable();
+    boolean delaysBarriers =
+        dropsOnly || transactionId.isChange() || session.getTransaction().hasUsedAnyTable();
     PreparedWrites prepared =
         new PreparedWrites(
             session::openShardSession,

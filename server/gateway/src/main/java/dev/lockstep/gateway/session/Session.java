@@ -5,6 +5,7 @@ import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.gateway.routing.PlannedQuery;
+import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.key.EvaluationContext;
 import dev.lockstep.sql.route.Router;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +89,21 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
 
   public Cancellation getCancellation() {
     return cancellation;
+  }
+
+  /** Starts statement_timeout for the waits in the gateway. Each shard applies it by itself. */
+  public void startStatementTimeout() {
+    cancellation.startTimeout(settings.getTimeout("statement_timeout"));
+  }
+
+  /**
+   * Calls a shard's primary, through a failover.
+   *
+   * @throws PostgresException 57014 after a cancel request or the statement timeout
+   */
+  public <Q, R> R callShard(int shardId, RpcMethod<Q, R> method, Q request) {
+    return cancellation.awaitInterruptibleResult(
+        () -> services.shardClient().call(shardId, method, request, Backoff.RETRY_TIMEOUT));
   }
 
   public SessionSettings getSessionSettings() {
@@ -332,7 +349,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   }
 
   private void awaitRetry(Backoff backoff, LinkException failure, long catalogVersion) {
-    cancellation.checkNotRequested();
+    cancellation.checkWaitAllowed();
     if (failure.getKind() == LinkException.Kind.OVERLOADED) {
       throw ClientErrors.translateFailure(failure);
     } else if (!backoff.awaitRetry()) {
@@ -341,14 +358,15 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
           "the statement was not executed within %d s: %s"
               .formatted(Backoff.RETRY_TIMEOUT.toSeconds(), failure.getMessage()));
     } else if (failure.getKind() == LinkException.Kind.STALE) {
-      services.statements().refreshStaleCatalog(catalogVersion);
+      cancellation.awaitResult(
+          Executors.callable(() -> services.statements().refreshStaleCatalog(catalogVersion)));
     }
   }
 
   /** Reads the newest catalog; returns false if the metadata has no quorum. */
   public boolean refreshCatalog() {
     try {
-      services.statements().refreshRouter();
+      cancellation.awaitResult(services.statements()::refreshRouter);
       return true;
     } catch (MetadataUnavailableException unavailable) {
       return false;

@@ -149,7 +149,7 @@ record CatalogReconciler(
   }
 
   /**
-   * A drop that waits for a reader, or a relation that PostgreSQL refuses to create, fails the
+   * A drop that cannot get its lock, or a relation that PostgreSQL refuses to create, fails the
    * call, but does not keep the shard from serving the other partitions.
    */
   private void applyPartitions(Table table, Catalog catalog)
@@ -328,7 +328,7 @@ record CatalogReconciler(
           CatalogRecords.deleteTable(connection, table.tableId());
           indexedVersions.remove(table.tableId());
           if (!table.isAdopted()) {
-            ddl.dropTable(connection);
+            ddl.dropTable(connection, environment);
           }
         });
   }
@@ -391,7 +391,7 @@ record CatalogReconciler(
                   partitionId,
                   Sql.qualifyName(table.getNamespace(), name));
             }
-            getDdl(table).dropPartition(connection, name);
+            getDdl(table).dropPartition(connection, name, environment);
           }
           state.getCatalogVersions().raiseMinimumVersion(table.tableId(), catalogVersion);
         };

@@ -2,6 +2,7 @@ package dev.lockstep.shard.control;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.client.DropVote;
 import dev.lockstep.client.DryRunMethods;
 import dev.lockstep.client.MaintenanceMethods;
 import dev.lockstep.client.MetadataClient;
@@ -100,6 +101,9 @@ public final class ControlService implements PrimaryLifecycle {
         request -> getPrimary(request.shardId()).getPreflight().validateKey(request));
     server.register(
         ShardMethods.SYNC_CATALOG, request -> getPrimary(request.shardId()).syncCatalog(request));
+    server.register(
+        DropVote.METHOD,
+        request -> getPrimary(request.shardId()).getDropVoter().voteOnDrop(request));
     server.register(
         ShardMethods.FOLLOW_PARTITIONS,
         request -> getPrimary(request.shardId()).followPartitions());

@@ -47,6 +47,7 @@ final class ShardPrimary implements AutoCloseable {
   private final StepHandler steps;
   private final PreflightHandler preflight;
   private final MaintenanceRunner maintenance;
+  private final DropVoter dropVoter;
   private final PeriodicTask leaseRenewal;
   private final PeriodicTask dropConfirmation;
   private final UnrecordedRelations unrecordedRelations;
@@ -103,6 +104,7 @@ final class ShardPrimary implements AutoCloseable {
                 state, catalogStore, environment, dataService, scheduler, unrecordedRelations));
     steps = new StepHandler(primary, state, store, views, scheduler, dispatcher);
     preflight = new PreflightHandler(environment, engine, state, views, dispatcher);
+    dropVoter = new DropVoter(state, store, environment);
     maintenance =
         new MaintenanceRunner(
             primary.agentLogin(),
@@ -137,6 +139,10 @@ final class ShardPrimary implements AutoCloseable {
 
   MaintenanceRunner getMaintenance() {
     return maintenance;
+  }
+
+  DropVoter getDropVoter() {
+    return dropVoter;
   }
 
   PreflightHandler getPreflight() {

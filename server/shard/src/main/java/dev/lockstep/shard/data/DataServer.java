@@ -1,6 +1,7 @@
 package dev.lockstep.shard.data;
 
 import dev.lockstep.client.BackupMethods;
+import dev.lockstep.client.DropVote;
 import dev.lockstep.client.SequenceMethods;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
@@ -30,11 +31,13 @@ import java.net.Socket;
 import java.security.cert.Certificate;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 
 /** A node's data port. It passes each gateway's link to the service of its shard. Thread-safe. */
@@ -46,6 +49,7 @@ public final class DataServer implements AutoCloseable {
   private final Map<Integer, DataService> services = new ConcurrentHashMap<>();
   private final Map<Socket, Certificate> linkCertificates = new ConcurrentHashMap<>();
   private final RequestMemory requestMemory = new RequestMemory();
+  private final DropWaits dropWaits = new DropWaits();
   private final DeadlockDetector deadlockDetector;
   private final SocketListener listener;
   private volatile IntFunction<Optional<String>> problems = _ -> Optional.empty();
@@ -58,7 +62,7 @@ public final class DataServer implements AutoCloseable {
     listener =
         new SocketListener(
             node.node().getBindAddress(node.node().getDataPort()), this::serveConnection);
-    deadlockDetector = new DeadlockDetector(node, services.values());
+    deadlockDetector = new DeadlockDetector(node, services.values(), dropWaits);
   }
 
   private void registerMethods(RpcServer server) {
@@ -135,6 +139,22 @@ public final class DataServer implements AutoCloseable {
           .cancelLockWait(waiter.requestStartNanos(), GatedSession.LockWait.MIGRATION_DEADLOCK);
     }
     return true;
+  }
+
+  /**
+   * Informs the deadlock detector that a drop waits for the backends {@code blockerPids}. Returns
+   * whether the drop must abort.
+   */
+  public boolean recordDropWait(int shardId, DropVote.Waiter waiter, List<Integer> blockerPids) {
+    Map<Integer, GatedSession.Activity> activities =
+        DeadlockDetector.getActivities(getService(shardId));
+    return dropWaits.recordWait(
+        shardId,
+        waiter.prepared() ? WaitGraph.MIGRATION_ID : waiter.clientId(),
+        blockerPids.stream()
+            .flatMap(pid -> Stream.ofNullable(activities.get(pid)))
+            .map(GatedSession.Activity::clientId)
+            .toList());
   }
 
   /** Returns the recent client writes per second that this node has served for {@code shardId}. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,22 +75,25 @@ final class DeadlockDetector implements AutoCloseable {
 
   private final NodeContext node;
   private final Collection<DataService> services;
+  private final DropWaits dropWaits;
   private final PeriodicTask task =
       new PeriodicTask("deadlock detection", SCAN_INTERVAL, this::breakDeadlocks);
 
   /** {@code services} is a live view of the node's services. */
-  DeadlockDetector(NodeContext node, Collection<DataService> services) {
+  DeadlockDetector(NodeContext node, Collection<DataService> services, DropWaits dropWaits) {
+    this.dropWaits = dropWaits;
     this.node = node;
     this.services = services;
-    node.rpcServer()
-        .register(GET_LOCK_WAITS, _ -> new WaitGraph(List.copyOf(readLocalWaits().keySet())));
+    node.rpcServer().register(GET_LOCK_WAITS, _ -> new WaitGraph(listLocalEdges(readLocalWaits())));
     node.rpcServer().register(GET_CHANGE_WAITS, _ -> readChangeWaits());
     task.start();
   }
 
   private void breakDeadlocks() throws SQLException {
     Map<WaitGraph.Edge, GatedSession> localWaits = readLocalWaits();
-    if (localWaits.isEmpty()) {
+    List<WaitGraph.Edge> localEdges = listLocalEdges(localWaits);
+    dropWaits.setVictims(List.of());
+    if (localEdges.isEmpty()) {
       return;
     }
     List<RpcMethod<WaitsRequest, WaitGraph>> methods =
@@ -97,11 +101,12 @@ final class DeadlockDetector implements AutoCloseable {
             ? List.of(GET_LOCK_WAITS, GET_CHANGE_WAITS)
             : List.of(GET_LOCK_WAITS);
     WaitGraph graph = collectWaits(methods);
-    if (localWaits.keySet().stream().noneMatch(graph::isVictim)) {
+    if (localEdges.stream().noneMatch(graph::isVictim)) {
       return;
     }
     // Nodes answer at different times. Edges that two rounds report existed simultaneously.
     WaitGraph confirmed = graph.intersectWith(collectWaits(methods));
+    dropWaits.setVictims(dropWaits.listEdges().stream().filter(confirmed::isVictim).toList());
     localWaits.forEach(
         (edge, session) -> {
           if (confirmed.isVictim(edge)) {
@@ -113,6 +118,10 @@ final class DeadlockDetector implements AutoCloseable {
                     : LockWait.DEADLOCK);
           }
         });
+  }
+
+  private List<WaitGraph.Edge> listLocalEdges(Map<WaitGraph.Edge, GatedSession> localWaits) {
+    return Stream.concat(localWaits.keySet().stream(), dropWaits.listEdges().stream()).toList();
   }
 
   /** Omits the nodes that do not answer. */

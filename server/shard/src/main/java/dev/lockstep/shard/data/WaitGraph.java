@@ -1,6 +1,7 @@
 package dev.lockstep.shard.data;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,9 @@ record WaitGraph(List<Edge> edges) {
    */
   static final long MIGRATION_ID = Long.MIN_VALUE;
 
+  /** The {@code requestStartNanos} of a client that waits in the vote of a drop. */
+  static final long DROP_REQUEST = Long.MIN_VALUE;
+
   /** {@code requestStartNanos} distinguishes the requests of one waiter on one node. */
   record Edge(long waiterId, long requestStartNanos, long blockerId) {}
 
@@ -26,9 +30,20 @@ record WaitGraph(List<Edge> edges) {
 
   /**
    * Returns whether {@code edge} is on a cycle in which its waiter has the highest id, or waits for
-   * a migration.
+   * a migration. A drop is the victim only on a cycle of drops.
    */
   boolean isVictim(Edge edge) {
+    if (edge.waiterId() == MIGRATION_ID) {
+      return false;
+    }
+    Set<Long> droppingIds =
+        edges.stream()
+            .filter(other -> other.requestStartNanos() == DROP_REQUEST)
+            .map(Edge::waiterId)
+            .collect(Collectors.toSet());
+    Comparator<Long> victimOrder =
+        Comparator.<Long, Boolean>comparing(id -> id != MIGRATION_ID && !droppingIds.contains(id))
+            .thenComparing(Comparator.naturalOrder());
     Map<Long, List<Edge>> edgesByWaiter =
         edges.stream().collect(Collectors.groupingBy(Edge::waiterId));
     Set<Long> reachedIds = new HashSet<>();
@@ -37,7 +52,8 @@ record WaitGraph(List<Edge> edges) {
       long blockerId = pending.remove().blockerId();
       if (blockerId == edge.waiterId()) {
         return true;
-      } else if ((blockerId < edge.waiterId() || edge.blockerId() == MIGRATION_ID)
+      } else if ((victimOrder.compare(blockerId, edge.waiterId()) < 0
+              || edge.blockerId() == MIGRATION_ID)
           && reachedIds.add(blockerId)) {
         pending.addAll(edgesByWaiter.getOrDefault(blockerId, List.of()));
       }

@@ -61,6 +61,12 @@ final class PrecedingCommits {
     }
     if (!resources.getCommits().isIdle() && !versions.tables().isEmpty()) {
       awaitMigrations(versions);
+      if (readsRows(template)) {
+        // The statement already lacks the partitions that such a request has dropped.
+        awaitCatalogRequests(
+            versions.tables().stream().map(Versions.TableVersion::tableId).toList(),
+            versions.catalogVersion());
+      }
     }
     // A barrier has waited for the earlier commits, and the later ones may be waiting for it.
     if (!barrier.hasBarrier()
@@ -108,14 +114,11 @@ final class PrecedingCommits {
   }
 
   private void awaitWriters(List<Long> tableIds, long catalogVersion) throws InterruptedException {
-    List<String> globalIds = new ArrayList<>(resources.getCommits().findPrecedingIds(tableIds));
     if (tableIds.isEmpty()) {
       // A restarted migration tool must see the version row of the partition DDL that it has sent.
-      List<String> requestIds = listVisibleRequestIds(catalogVersion);
-      if (!resources.getCommits().awaitCommits(requestIds, GATEWAY_TIMEOUT)) {
-        globalIds.addAll(requestIds);
-      }
+      awaitCatalogRequests(tableIds, catalogVersion);
     }
+    List<String> globalIds = new ArrayList<>(resources.getCommits().findPrecedingIds(tableIds));
     // The gateway of a committed change would notice its outcome only at its next poll.
     globalIds.stream()
         .filter(globalId -> DdlTransactionId.parse(globalId).isPresent())
@@ -127,6 +130,16 @@ final class PrecedingCommits {
     awaitEnd(globalIds, TIMEOUT);
   }
 
+  /** Waits for the writes of the catalog requests that {@code catalogVersion} can contain. */
+  private void awaitCatalogRequests(List<Long> tableIds, long catalogVersion)
+      throws InterruptedException {
+    List<String> globalIds = listVisibleRequestIds(tableIds, catalogVersion);
+    if (!globalIds.isEmpty() && !resources.getCommits().awaitCommits(globalIds, GATEWAY_TIMEOUT)) {
+      globalIds.forEach(resources.getResolver()::expireTransaction);
+      awaitEnd(globalIds, TIMEOUT);
+    }
+  }
+
   private void awaitEnd(List<String> globalIds, Duration timeout) throws InterruptedException {
     if (!resources.getCommits().awaitCommits(globalIds, timeout)) {
       throw new LinkException(
@@ -136,9 +149,9 @@ final class PrecedingCommits {
     }
   }
 
-  private List<String> listVisibleRequestIds(long catalogVersion) {
+  private List<String> listVisibleRequestIds(List<Long> tableIds, long catalogVersion) {
     try {
-      return resources.getResolver().listVisibleRequestIds(catalogVersion);
+      return resources.getResolver().listVisibleRequestIds(tableIds, catalogVersion);
     } catch (MetadataUnavailableException failure) {
       throw new LinkException(
           LinkException.Kind.SNAPSHOT_LOST,

@@ -193,6 +193,25 @@ public final class CrossShardCommits {
   }
 
   /**
+   * Returns the prepared transactions with a catalog request whose writes a statement on {@code
+   * tableIds} must see together with that request. Those with unknown tables concern only a
+   * statement on several tables, or on an unpartitioned one.
+   */
+  public List<DdlTransactionId> findRequests(Collection<Long> tableIds) {
+    return commits.values().stream()
+        .filter(commit -> commit.ddlId != null && !commit.ddlId.isChange())
+        .filter(commit -> isPreparedWriter(commit, tableIds))
+        .flatMap(commit -> Stream.ofNullable(commit.ddlId))
+        .toList();
+  }
+
+  private synchronized boolean isPreparedWriter(Commit commit, Collection<Long> tableIds) {
+    return commit.prepared
+        && commit.mayHaveWritten(tableIds)
+        && (tableIds.size() != 1 || !commit.tableIds.isEmpty());
+  }
+
+  /**
    * Returns the prepared transactions with a catalog request that may have written one of {@code
    * tableIds} and another shard, each with its shards. {@link #findPrecedingIds} omits them.
    */

@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Detects a transaction with a catalog request that another shard may have committed. It can stay
- * prepared for as long as a drop or a change delays its request, so statements wait for it only
- * then. Thread-safe.
+ * prepared for as long as a change delays its request, so statements wait for it only then.
+ * Thread-safe.
  */
 public final class PartialCommits {
   /** Answers {@link CrossShardCommits#isPending} on a confirmed primary. */

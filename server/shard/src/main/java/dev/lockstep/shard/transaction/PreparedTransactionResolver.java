@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,12 +95,11 @@ public final class PreparedTransactionResolver implements AutoCloseable {
    * Returns the transactions whose catalog request can be visible in {@code catalogVersion}: the
    * accepted ones, and those that have no gateway.
    *
+   * @param tableIds see {@link CrossShardCommits#findRequests}
    * @throws dev.lockstep.client.MetadataUnavailableException if that is unknown
    */
-  public List<String> listVisibleRequestIds(long catalogVersion) {
-    return commits.getPreparedIds().stream()
-        .flatMap(globalId -> DdlTransactionId.parse(globalId).stream())
-        .filter(id -> !id.isChange())
+  public List<String> listVisibleRequestIds(Collection<Long> tableIds, long catalogVersion) {
+    return commits.findRequests(tableIds).stream()
         .filter(
             id -> !hasGateway(id.toString()) || ddlOutcomes.isRequestAccepted(id, catalogVersion))
         .map(DdlTransactionId::toString)

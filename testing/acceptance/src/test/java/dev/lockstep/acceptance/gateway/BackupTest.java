@@ -420,19 +420,16 @@ class BackupTest {
     }
   }
 
-  /** If each CREATE waited for the drop until its own timeout, the drop would time out first. */
   @Test
   void delaysADropButNoCreation() throws Exception {
     try (Connection dropper = GATEWAY.createTable("retained");
-        Connection creator = GATEWAY.openConnection(0);
-        ExecutorService executor = Executors.newCachedThreadPool()) {
+        Connection creator = GATEWAY.openConnection(0)) {
       Jdbc.execute(dropper, "INSERT INTO retained VALUES (1001, 'a')");
       try (BackupWriter writer =
           BackupWriter.takeSnapshot(GATEWAY.getCluster().getConnection(), directory)) {
-        Future<?> drop = executor.submit(() -> Jdbc.update(dropper, "DROP TABLE retained_1"));
-        await()
-            .atMost(Duration.ofMinutes(1))
-            .until(() -> getTable("retained").partitions().size() == 2);
+        Future<?> drop = GatewayFixture.startWaitingDrop(dropper, "DROP TABLE retained_1");
+        assertThat(GatewayFixture.queryText(creator, "SELECT count(*) FROM retained"))
+            .isEqualTo("1");
         for (int index = 0; index < 2; index++) {
           Jdbc.execute(creator, GatewayFixture.getTableDdl("created" + index));
         }

@@ -2,6 +2,7 @@ package dev.lockstep.acceptance.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.SqlEndpoint;
@@ -11,6 +12,10 @@ import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -70,6 +75,31 @@ final class GatewayFixture implements BeforeAllCallback, AfterAllCallback {
     Connection connection = openConnection(0);
     Jdbc.execute(connection, getTableDdl(name));
     return connection;
+  }
+
+  /**
+   * Keeps a shard from applying drops, until the direct connection {@code shard} commits. A vote
+   * does not see this lock, so it stands for a fault that follows the decision.
+   */
+  static void stallDrops(Connection shard) throws SQLException {
+    Jdbc.execute(
+        shard,
+        "BEGIN; SELECT FROM lockstep.managed_partition FOR SHARE; SELECT FROM"
+            + " lockstep.managed_table FOR SHARE");
+  }
+
+  /** Starts {@code sql}, and returns once a NOTICE has reported that its DROP waits. */
+  static Future<Boolean> startWaitingDrop(Connection connection, String sql) throws SQLException {
+    Statement statement = connection.createStatement();
+    FutureTask<Boolean> drop = new FutureTask<>(() -> statement.execute(sql));
+    Thread.startVirtualThread(drop);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> drop.isDone() || statement.getWarnings() != null);
+    assertThat(drop).isNotDone();
+    assertThat((Throwable) statement.getWarnings())
+        .hasMessageContaining("DROP TABLE waits for shard");
+    return drop;
   }
 
   /** Moves a partition to the shard that follows its owner, with the {@code move} command. */

@@ -28,8 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import liquibase.command.CommandScope;
-import org.awaitility.core.ConditionTimeoutException;
 import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,7 +38,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.PGConnection;
 
 /** DDL through a gateway, and its effect on the sessions of another gateway. */
 @Timeout(180)
@@ -187,8 +186,12 @@ class SchemaStatementTest {
           observer,
           "DELETE FROM %s WHERE id <> %s"
               .formatted(name, queryText(shard, "SELECT id FROM " + findShardName(shard, name))));
-      Jdbc.execute(
-          shard, "BEGIN; LOCK " + findShardName(shard, name) + " IN SHARE UPDATE EXCLUSIVE MODE");
+      if (script.contains("DROP")) {
+        GatewayFixture.stallDrops(shard);
+      } else {
+        Jdbc.execute(
+            shard, "BEGIN; LOCK " + findShardName(shard, name) + " IN SHARE UPDATE EXCLUSIVE MODE");
+      }
       var migration =
           CompletableFuture.runAsync(
               () ->
@@ -997,13 +1000,12 @@ class SchemaStatementTest {
   }
 
   @Test
-  void endsACycleThroughAScanThatWaitsForADrop() throws Exception {
+  void scansATableWhileItsDropWaitsForTheScannersLock() throws Exception {
     String update = "UPDATE counter SET value = 1";
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection operator = GATEWAY.createTable("rotated");
         Connection scanner = GATEWAY.openConnection(0);
-        Connection writer = GATEWAY.openConnection(0);
-        Connection observer = GATEWAY.openConnection(0)) {
+        Connection writer = GATEWAY.openConnection(0)) {
       // The shard of rotated_0 also gets one of these, so the scan needs that shard.
       for (int index = 3; index < 6; index++) {
         Jdbc.execute(
@@ -1014,24 +1016,18 @@ class SchemaStatementTest {
       Jdbc.execute(operator, "CREATE TABLE counter AS SELECT 0 AS value");
       Jdbc.execute(scanner, "BEGIN; " + update);
       Jdbc.execute(writer, "BEGIN; INSERT INTO rotated VALUES (1)");
-      Future<Long> drop = executor.submit(() -> Jdbc.update(operator, "DROP TABLE rotated_0"));
-      String listed = "SELECT count(*) FROM lockstep.partitions WHERE partition_name = 'rotated_0'";
-      await().atMost(Duration.ofMinutes(1)).until(() -> queryText(observer, listed).equals("0"));
+      Future<Boolean> drop = GatewayFixture.startWaitingDrop(operator, "DROP TABLE rotated_0");
       Future<Long> write = executor.submit(() -> Jdbc.update(writer, update));
       Future<String> scan =
           executor.submit(() -> queryText(scanner, "SELECT count(*) FROM rotated"));
       try {
-        expectFailure(
-            "gateway3-1: a cycle through a scan's wait for a DROP lasts 30 s",
-            ConditionTimeoutException.class,
-            () ->
-                await()
-                    .atMost(Duration.ofSeconds(10))
-                    .until(() -> scan.isDone() || write.isDone()));
+        assertThat(scan.get(10, TimeUnit.SECONDS)).isEqualTo("0");
       } finally {
-        writer.unwrap(PGConnection.class).cancelQuery();
-        await().atMost(Duration.ofMinutes(1)).until(drop::isDone);
+        Jdbc.execute(scanner, "COMMIT");
+        write.get();
+        Jdbc.execute(writer, "COMMIT");
       }
+      drop.get();
     }
   }
 

@@ -2,7 +2,8 @@ package dev.lockstep.acceptance.gateway;
 
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
-import static dev.lockstep.postgres.change.OpenBug.expectFailure;
+import static dev.lockstep.acceptance.gateway.GatewayFixture.stallDrops;
+import static dev.lockstep.acceptance.gateway.GatewayFixture.startWaitingDrop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -80,27 +81,12 @@ class TransactionIsolationTest {
       Jdbc.execute(holder, "BEGIN; SELECT count(*) FROM expiring");
       Jdbc.execute(
           job, "BEGIN; INSERT INTO expired_total VALUES (1), (1001); DROP TABLE expiring_2");
-      FutureTask<Throwable> commit =
-          new FutureTask<>(() -> catchThrowable(() -> Jdbc.execute(job, "COMMIT")));
-      Thread.startVirtualThread(commit);
+      Future<Boolean> commit = startWaitingDrop(job, "COMMIT");
       try {
-        var metadata = GATEWAY.getCluster().getConnection().metadata();
-        await()
-            .atMost(Duration.ofSeconds(60))
-            .until(
-                () ->
-                    metadata
-                        .query(new Query.GetCatalog())
-                        .findTableByPartition("expiring_2")
-                        .isEmpty());
         FutureTask<String> read =
             new FutureTask<>(() -> queryText(client, "SELECT count(*) FROM account"));
         Thread.startVirtualThread(read);
-        expectFailure(
-            "core5-6: the prepared writes of a delayed DROP block the cross-shard reads of all"
-                + " tables",
-            TimeoutException.class,
-            () -> read.get(3, TimeUnit.SECONDS));
+        assertThat(read.get(3, TimeUnit.SECONDS)).isEqualTo("3000");
       } finally {
         Jdbc.execute(holder, "COMMIT");
         commit.get();
@@ -441,11 +427,11 @@ class TransactionIsolationTest {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection job = GATEWAY.createTable("sample");
         Connection client = GATEWAY.createTable("sample_total");
-        Connection holder = GATEWAY.openConnection(0)) {
+        Connection holder = GATEWAY.getCluster().connectToShard(2)) {
       String dropped = findPartition(job, "sample", 2);
       String total = findPartition(job, "sample_total", 1);
       Jdbc.execute(job, "INSERT INTO sample VALUES (" + getFirstId(dropped) + ")");
-      Jdbc.execute(holder, "BEGIN; SELECT * FROM sample");
+      stallDrops(holder);
       Jdbc.execute(job, "BEGIN; INSERT INTO sample_total VALUES (" + getFirstId(total) + ")");
       Future<Long> commit =
           executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
@@ -473,7 +459,7 @@ class TransactionIsolationTest {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection job = GATEWAY.createTable(table + "_log");
         Connection client = GATEWAY.createTable(table);
-        Connection holder = GATEWAY.openConnection(0)) {
+        Connection holder = GATEWAY.getCluster().connectToShard(1)) {
       String dropped = findPartition(job, table + "_log", 1);
       String counter = findPartition(job, table, 2);
       int counterId = getFirstId(counter);
@@ -483,7 +469,7 @@ class TransactionIsolationTest {
       Jdbc.execute(job, "CREATE TABLE " + table + "_run AS SELECT 0 AS run_count");
       Jdbc.execute(job, "INSERT INTO %s (id, amount) VALUES (%d, 0)".formatted(table, counterId));
       assertThat(queryText(client, query)).isEqualTo("0");
-      Jdbc.execute(holder, "BEGIN; SELECT * FROM " + dropped);
+      stallDrops(holder);
       Jdbc.execute(job, "BEGIN; " + lock + "; UPDATE " + counter + " SET amount = 1");
       Future<Long> commit =
           executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
@@ -506,13 +492,13 @@ class TransactionIsolationTest {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection job = GATEWAY.createTable("tariff_log");
         Connection client = GATEWAY.createTable("tariff");
-        Connection holder = GATEWAY.openConnection(0)) {
+        Connection holder = GATEWAY.getCluster().connectToShard(1)) {
       String dropped = findPartition(job, "tariff_log", 1);
       Jdbc.execute(job, "CREATE TABLE tariff_run AS SELECT 0 AS run_count");
       Jdbc.execute(job, definition + 1);
       String partition = findPartition(job, "tariff", 2);
       Jdbc.execute(job, "INSERT INTO tariff VALUES (" + getFirstId(partition) + ")");
-      Jdbc.execute(holder, "BEGIN; SELECT * FROM " + dropped);
+      stallDrops(holder);
       Jdbc.execute(job, "BEGIN; " + lock + "; " + definition + 2);
       Future<Long> commit =
           executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
@@ -522,10 +508,7 @@ class TransactionIsolationTest {
 
         String tariff = queryText(client, "SELECT get_tariff() FROM " + partition);
 
-        expectFailure(
-            "commit7-1: other shards run the old body after shard 0 has committed the new one",
-            AssertionError.class,
-            () -> assertThat(tariff).isEqualTo("2"));
+        assertThat(tariff).isEqualTo("2");
       } finally {
         Jdbc.execute(holder, "COMMIT");
         commit.get();
@@ -538,12 +521,12 @@ class TransactionIsolationTest {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection job = GATEWAY.createTable("probe");
         Connection client = GATEWAY.createTable("probe_total");
-        Connection holder = GATEWAY.openConnection(0)) {
+        Connection holder = GATEWAY.getCluster().connectToShard(2)) {
       String dropped = findPartition(job, "probe", 1);
       String delayed = findPartition(job, "probe", 2);
       String total = findPartition(job, "probe_total", 1);
       Jdbc.execute(job, "INSERT INTO probe VALUES (" + getFirstId(dropped) + ")");
-      Jdbc.execute(holder, "BEGIN; SELECT * FROM probe WHERE id = " + getFirstId(delayed));
+      stallDrops(holder);
       Jdbc.execute(job, "BEGIN; INSERT INTO probe_total VALUES (" + getFirstId(total) + ")");
       Future<Long> commit =
           executor.submit(
@@ -557,10 +540,7 @@ class TransactionIsolationTest {
       Jdbc.execute(holder, "COMMIT");
       commit.get();
 
-      expectFailure(
-          "gateway6-7: a query misses the writes of a drop that still waits for another partition",
-          AssertionError.class,
-          () -> assertThat(count).isEqualTo("1"));
+      assertThat(count).isEqualTo("1");
     }
   }
 
@@ -570,30 +550,28 @@ class TransactionIsolationTest {
         Connection job = GATEWAY.createTable("gauge");
         Connection client = GATEWAY.createTable("gauge_total");
         Connection observer = GATEWAY.openConnection(0);
-        Connection holder = GATEWAY.openConnection(0)) {
+        Connection holder = GATEWAY.getCluster().connectToShard(2)) {
       String kept = findPartition(job, "gauge", 0);
       String dropped = findPartition(job, "gauge", 2);
       String total = findPartition(job, "gauge_total", 1);
       Jdbc.execute(job, "INSERT INTO gauge VALUES (" + getFirstId(dropped) + ")");
       Jdbc.execute(client, "BEGIN; SELECT * FROM gauge WHERE id = " + getFirstId(kept));
-      Jdbc.execute(holder, "BEGIN; SELECT * FROM gauge WHERE id = " + getFirstId(dropped));
+      stallDrops(holder);
       Jdbc.execute(job, "BEGIN; INSERT INTO gauge_total VALUES (" + getFirstId(total) + ")");
       Future<Long> commit =
           executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
       awaitDropRecord(observer, dropped);
       String count =
-          queryText(
+          queryDuringDrop(
+              executor,
               client,
               "SELECT (SELECT count(*) FROM gauge WHERE id = %d) + (SELECT count(*) FROM %s)"
-                  .formatted(getFirstId(dropped), total));
+                  .formatted(getFirstId(dropped), total),
+              holder);
       Jdbc.execute(client, "COMMIT");
-      Jdbc.execute(holder, "COMMIT");
       commit.get();
 
-      expectFailure(
-          "core5-1: a transaction that has used the table sees a drop without its writes",
-          AssertionError.class,
-          () -> assertThat(count).isEqualTo("1"));
+      assertThat(count).isEqualTo("1");
     }
   }
 
@@ -677,14 +655,14 @@ class TransactionIsolationTest {
         Connection job = GATEWAY.createTable("expired");
         Connection observer = GATEWAY.openConnection(0);
         Connection client = GATEWAY.openConnection(0);
-        Connection holder = GATEWAY.openConnection(0)) {
+        Connection holder = GATEWAY.getCluster().connectToShard(2)) {
       String kept = findPartition(job, "expired", 0);
       String first = findPartition(job, "expired", 1);
       String delayed = findPartition(job, "expired", 2);
       addSecondPartitions(job, "expired");
       Jdbc.execute(job, "INSERT INTO expired VALUES (0), (1000), (2000)");
       Jdbc.execute(client, "BEGIN; SELECT * FROM " + kept);
-      Jdbc.execute(holder, "BEGIN; SELECT * FROM expired WHERE id = " + getFirstId(delayed));
+      stallDrops(holder);
       Future<Long> drop =
           executor.submit(() -> Jdbc.update(job, "DROP TABLE " + first + ", " + delayed));
       awaitDropRecord(observer, delayed);
@@ -701,7 +679,7 @@ class TransactionIsolationTest {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection job = GATEWAY.createTable("outdated");
         Connection client = GATEWAY.openConnection(0);
-        Connection holder = GATEWAY.openConnection(0)) {
+        Connection holder = GATEWAY.getCluster().connectToShard(2)) {
       String kept = findPartition(job, "outdated", 0);
       String first = findPartition(job, "outdated", 1);
       String delayed = findPartition(job, "outdated", 2);
@@ -712,7 +690,7 @@ class TransactionIsolationTest {
                   .count()
               > 1);
       Jdbc.execute(job, "INSERT INTO outdated VALUES (0), (1000), (2000)");
-      Jdbc.execute(holder, "BEGIN; SELECT * FROM outdated WHERE id = " + getFirstId(delayed));
+      stallDrops(holder);
       Future<Long> drop =
           executor.submit(() -> Jdbc.update(job, "DROP TABLE " + first + ", " + delayed));
       String count;
@@ -720,17 +698,14 @@ class TransactionIsolationTest {
         awaitDropRecord(client, delayed);
         await().atMost(Duration.ofMinutes(1)).until(() -> readCatalog().drops().size() == 1);
         Jdbc.execute(client, "BEGIN; SELECT * FROM " + kept);
-        count = queryText(client, "SELECT count(*) FROM outdated");
+        count = queryDuringDrop(executor, client, "SELECT count(*) FROM outdated", holder);
         Jdbc.execute(client, "COMMIT");
       } finally {
         Jdbc.execute(holder, "COMMIT");
       }
       drop.get();
 
-      expectFailure(
-          "core7-3: a transaction that begins during a DROP sees one of its two partitions",
-          AssertionError.class,
-          () -> assertThat(count).isIn("1", "3"));
+      assertThat(count).isIn("1", "3");
     }
   }
 
@@ -739,29 +714,19 @@ class TransactionIsolationTest {
       delimiter = '|',
       textBlock =
           """
-          delaying_read  | 42P01 | SELECT * FROM delaying_read_1
-          delaying_write | 23514 | INSERT INTO delaying_write VALUES (1001)
+          delaying_read  | SELECT * FROM delaying_read_1
+          delaying_write | INSERT INTO delaying_write VALUES (1001)
           """)
-  void usesAPartitionOrGetsARetryableErrorWhileDelayingItsDrop(
-      String table, String actualSqlState, String sql) throws Exception {
+  void usesAPartitionWhileDelayingItsDrop(String table, String sql) throws Exception {
     try (Connection job = GATEWAY.createTable(table);
         Connection holder = GATEWAY.openConnection(0)) {
-      Future<Throwable> drop = startDelayedDrop(job, holder, table + "_1");
+      Jdbc.execute(holder, "BEGIN; SELECT * FROM " + table + "_1");
+      Future<Boolean> drop = startWaitingDrop(job, "DROP TABLE " + table + "_1");
       Throwable failure = catchThrowable(() -> Jdbc.execute(holder, sql));
       Jdbc.execute(holder, "ROLLBACK");
       drop.get();
-      awaitConfirmedDrops();
 
-      expectFailure(
-          "gaps7-3: a transaction that delays a drop already lacks the partition",
-          actualSqlState,
-          () -> {
-            if (failure != null
-                && !(failure instanceof SQLException error
-                    && "40001".equals(error.getSQLState()))) {
-              throw failure;
-            }
-          });
+      assertThat(failure).isNull();
     }
   }
 
@@ -771,7 +736,7 @@ class TransactionIsolationTest {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection client = GATEWAY.createTable("trimmed");
         Connection writer = GATEWAY.createTable("undecided");
-        Connection holder = GATEWAY.openConnection(0);
+        Connection holder = GATEWAY.getCluster().connectToShard(0);
         Connection observer = GATEWAY.getCluster().connectToShard(1);
         Connection locker = GATEWAY.getCluster().connectToShard(1)) {
       String dropped = findPartition(client, "trimmed", 0);
@@ -809,20 +774,18 @@ class TransactionIsolationTest {
       // The resolver of shard 2 can now abort the commit, so neither result is checked.
       await().atMost(Duration.ofMinutes(1)).until(() -> commit.isDone() && count.isDone());
 
-      expectFailure(
-          "gateway6-8: the first join after a drop waits for an unrelated commit in doubt",
-          AssertionError.class,
-          () -> assertThat(failure).isNull());
+      assertThat(failure).isNull();
     }
   }
 
   /**
    * Returns once gateway 0 routes without {@code partition}, whose drop waits for the transaction
-   * that this begins on {@code holder}. The result is the error of the DROP, or null.
+   * that this begins on {@code holder}, a connection to its shard. The result is the error of the
+   * DROP, or null.
    */
   private static Future<Throwable> startDelayedDrop(
       Connection job, Connection holder, String partition) throws SQLException {
-    Jdbc.execute(holder, "BEGIN; SELECT * FROM " + partition);
+    stallDrops(holder);
     FutureTask<Throwable> drop =
         new FutureTask<>(() -> catchThrowable(() -> Jdbc.execute(job, "DROP TABLE " + partition)));
     Thread.startVirtualThread(drop);
@@ -832,7 +795,7 @@ class TransactionIsolationTest {
     return drop;
   }
 
-  /** While any drop is pending, a gateway does not wait for the writes of another one. */
+  /** The tests count the pending drops. */
   @BeforeEach
   void awaitConfirmedDrops() {
     await().atMost(Duration.ofMinutes(1)).until(() -> readCatalog().drops().isEmpty());
