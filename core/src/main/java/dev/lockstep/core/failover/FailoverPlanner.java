@@ -27,6 +27,8 @@ public final class FailoverPlanner {
   static final long PROBE_INTERVAL_MILLIS = 250;
   static final long REBALANCE_DELAY_MILLIS = 10_000;
   private static final long PROBE_INTERVAL_PER_NODE_MILLIS = 2;
+  private static final long IDLE_PROBE_INTERVAL_PER_NODE_MILLIS = 8;
+  private static final long MAX_IDLE_PROBE_INTERVAL_MILLIS = 1_000;
   private static final long ELECTION_PROBE_INTERVAL_MILLIS = 50;
   private static final long SWITCHOVER_PROBE_INTERVAL_PER_SHARD_MILLIS = 5;
   private static final long SWITCHOVER_DURATION_MILLIS = 1_000;
@@ -114,7 +116,7 @@ public final class FailoverPlanner {
         (nodeName, node) -> {
           if (!node.probePending
               && !node.placements.isEmpty()
-              && node.probedAtMillis <= nowMillis - getProbeInterval(node)) {
+              && node.probedAtMillis <= nowMillis - getProbeInterval(node, nowMillis)) {
             node.probePending = true;
             node.probedAtMillis = nowMillis;
             detector.recordProbe(nodeName, nowMillis);
@@ -387,7 +389,7 @@ public final class FailoverPlanner {
     return resigningTerms.getOrDefault(placement.shardId(), 0L) == placement.term();
   }
 
-  private long getProbeInterval(Node node) {
+  private long getProbeInterval(Node node, long nowMillis) {
     for (ShardPlacement placement : node.placements) {
       if (node.response != null && switchoverMillis.containsKey(placement.shardId())) {
         return Math.min(
@@ -397,7 +399,24 @@ public final class FailoverPlanner {
         return ELECTION_PROBE_INTERVAL_MILLIS;
       }
     }
-    return Math.max(PROBE_INTERVAL_MILLIS, PROBE_INTERVAL_PER_NODE_MILLIS * nodes.size());
+    long intervalMillis =
+        Math.max(PROBE_INTERVAL_MILLIS, PROBE_INTERVAL_PER_NODE_MILLIS * nodes.size());
+    long idleIntervalMillis =
+        Math.min(
+            MAX_IDLE_PROBE_INTERVAL_MILLIS, IDLE_PROBE_INTERVAL_PER_NODE_MILLIS * nodes.size());
+    // The diagnosis of a primary requires current statuses of its standbys too.
+    return node.placements.stream().allMatch(placement -> isIdle(placement, nowMillis))
+        ? Math.max(intervalMillis, idleIntervalMillis)
+        : intervalMillis;
+  }
+
+  /** Returns whether the primary last reported that it is idle, and no probe of it is overdue. */
+  private boolean isIdle(ShardPlacement placement, long nowMillis) {
+    Node primary = placement.primary() == null ? null : nodes.get(placement.primary());
+    return primary != null
+        && primary.response != null
+        && primary.response.idleShardIds().contains(placement.shardId())
+        && (!primary.probePending || nowMillis - primary.probedAtMillis < PROBE_INTERVAL_MILLIS);
   }
 
   private Map<String, ReplicaStatus> collectStatuses(ShardPlacement placement, long nowMillis) {

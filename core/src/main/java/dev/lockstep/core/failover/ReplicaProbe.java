@@ -19,11 +19,17 @@ public record ReplicaProbe(List<ShardPlacement> placements, List<Integer> resign
    *
    * @param drained the node is to be the primary of no shard
    * @param isolated the node does not reach a metadata quorum
+   * @param idleShardIds the shards whose primary is on this node and has no clients and no change
    */
   public record Response(
       List<ReplicaStatus> replicas,
       @OptionalField boolean drained,
-      @OptionalField boolean isolated) {
+      @OptionalField boolean isolated,
+      @OptionalField List<Integer> idleShardIds) {
+    public Response(List<ReplicaStatus> replicas, boolean drained, boolean isolated) {
+      this(replicas, drained, isolated, List.of());
+    }
+
     public Response(List<ReplicaStatus> replicas) {
       this(replicas, false, false);
     }

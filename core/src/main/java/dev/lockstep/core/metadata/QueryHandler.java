@@ -31,7 +31,8 @@ final class QueryHandler {
               state.lease,
               state.catalog.version(),
               state.placements.size(),
-              state.membership.version());
+              state.membership.version(),
+              Topology.hashPrimaries(state.placements));
       case Query.GetShardView shardQuery -> buildShardView(shardQuery);
       case Query.GetCoordinatorView _ ->
           new CoordinatorView(

@@ -41,6 +41,11 @@ public record ShardView(
     this(position, epoch, placement, catalogVersion, catalog, changes, List.of(), Map.of());
   }
 
+  /** Returns whether the shard has a catalog to apply, a change or a drop to confirm. */
+  public boolean hasWork() {
+    return catalog != null || !changes.isEmpty() || !pendingDrops.isEmpty();
+  }
+
   public Optional<ShardChange> findChange(String changeId) {
     return changes.stream().filter(change -> change.changeId().equals(changeId)).findFirst();
   }

@@ -10,6 +10,8 @@ import java.util.Objects;
  * @param shards indexed by shard id; empty before the cluster is initialized
  */
 public record Topology(List<ShardPlacement> shards, @OptionalField Membership membership) {
+  private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+
   public Topology {
     membership =
         Objects.requireNonNullElse(membership, Membership.INITIAL).withInitialCount(shards.size());
@@ -17,6 +19,16 @@ public record Topology(List<ShardPlacement> shards, @OptionalField Membership me
 
   public Topology(List<ShardPlacement> shards) {
     this(shards, Membership.INITIAL);
+  }
+
+  /** Returns a hash that ignores the replicated positions, which advance with every write. */
+  public static long hashPrimaries(List<ShardPlacement> shards) {
+    long hash = 1;
+    for (ShardPlacement shard : shards) {
+      hash = (hash + shard.term()) * HASH_MULTIPLIER;
+      hash = (hash + Objects.hashCode(shard.primary())) * HASH_MULTIPLIER;
+    }
+    return hash;
   }
 
   public List<Integer> listMemberIds() {

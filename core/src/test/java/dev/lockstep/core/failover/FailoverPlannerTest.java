@@ -7,10 +7,12 @@ import dev.lockstep.core.metadata.MetadataStateMachine;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.Topology;
 import dev.lockstep.core.model.WalPosition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +53,25 @@ class FailoverPlannerTest {
     advanceClock(FailureDetector.MIN_TIMEOUT_MILLIS + 2 * FailoverPlanner.PROBE_INTERVAL_MILLIS);
     assertThat(getPlacement().primary()).isEqualTo("b");
     assertThat(getPlacement().term()).isEqualTo(2);
+  }
+
+  @Test
+  void changesThePrimariesHashWithEachElectionStepButNotWithPositions() {
+    long initialHash = metadata.query(new Query.GetSummary()).primariesHash();
+    var position = new PlacementCommand.ReplicatedPosition(0, "a", new WalPosition(1, 200));
+    metadata.apply(++logIndex, new PlacementCommand.RecordPositions(List.of(position)));
+    assertThat(metadata.query(new Query.GetSummary()).primariesHash()).isEqualTo(initialHash);
+
+    ShardPlacement election = getPlacement().withElection(2);
+    assertThat(
+            Stream.of(
+                    getPlacement(),
+                    election,
+                    election.withPrimary("a", POSITION),
+                    election.withPrimary("b", POSITION))
+                .map(placement -> Topology.hashPrimaries(List.of(placement))))
+        .startsWith(initialHash)
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -1,10 +1,13 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.metadata.MetadataSummary;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Topology;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The last known catalog and topology; both are empty until their first refresh. A refresh is
@@ -14,6 +17,7 @@ public final class CatalogCache {
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
   private static final long NO_VERSION = -1;
 
+  private final Supplier<MetadataSummary> summaryRead;
   private final SharedRead<Catalog> catalogRead;
   private final SharedRead<Topology> topologyRead;
   private volatile Catalog catalog = Catalog.EMPTY;
@@ -31,6 +35,7 @@ public final class CatalogCache {
   }
 
   private CatalogCache(MetadataClient metadata, Duration timeout) {
+    summaryRead = () -> metadata.query(new Query.GetSummary(), timeout);
     catalogRead =
         new SharedRead<>(
             () -> {
@@ -38,8 +43,7 @@ public final class CatalogCache {
               if (staleVersion == catalog.version()) {
                 staleVersion = NO_VERSION;
                 newest = metadata.query(new Query.GetCatalog(), timeout);
-              } else if (metadata.query(new Query.GetSummary(), timeout).catalogVersion()
-                  != catalog.version()) {
+              } else if (summaryRead.get().catalogVersion() != catalog.version()) {
                 newest = metadata.query(new Query.GetCatalog());
               }
               if (newest.minimumVersion() != catalog.minimumVersion()) {
@@ -72,6 +76,23 @@ public final class CatalogCache {
   /** Makes the next refresh of catalog {@code version} skip the read that compares versions. */
   public void markCatalogStale(long version) {
     staleVersion = version;
+  }
+
+  /**
+   * Refreshes the topology if a primary or the membership has changed, and passes it to {@code
+   * listener}. Then refreshes the catalog if that has changed. Otherwise it costs one small query.
+   */
+  public void pollChanges(Consumer<Topology> listener) {
+    MetadataSummary summary = summaryRead.get();
+    Topology known = topology;
+    listener.accept(
+        summary.primariesHash() == Topology.hashPrimaries(known.shards())
+                && summary.membershipVersion() == known.membership().version()
+            ? known
+            : refreshTopology());
+    if (summary.catalogVersion() != catalog.version()) {
+      refreshCatalog();
+    }
   }
 
   public Topology refreshTopology() {

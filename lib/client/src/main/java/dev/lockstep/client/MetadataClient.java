@@ -52,6 +52,7 @@ public final class MetadataClient {
   private final @Nullable MetadataWitness witness;
   private final Duration defaultTimeout;
   private volatile long forwardingEndNanos = System.nanoTime();
+  private volatile long lastResultNanos = System.nanoTime();
 
   public MetadataClient(ClusterConfig cluster, RpcClient rpc) {
     this(cluster, rpc, DEFAULT_TIMEOUT);
@@ -119,6 +120,7 @@ public final class MetadataClient {
                 timeout,
                 true),
             query.resultType());
+    lastResultNanos = System.nanoTime();
     if (witness != null
         && query instanceof Query.GetShardView request
         && result instanceof ShardView view) {
@@ -131,6 +133,11 @@ public final class MetadataClient {
       rpc.applyMembership(topology.membership());
     }
     return result;
+  }
+
+  /** Returns the time since the group last answered a query, or since this client's creation. */
+  public Duration getLastResultAge() {
+    return Duration.ofNanos(System.nanoTime() - lastResultNanos);
   }
 
   /**

@@ -52,6 +52,11 @@ public final class ShardNode {
           public void stopCommits(int shardId) throws InterruptedException {
             dataServer.stopCommits(shardId);
           }
+
+          @Override
+          public boolean isIdle(int shardId) {
+            return control.isIdle(shardId);
+          }
         };
     if (context.cluster().externalShards()) {
       ExternalShard external = new ExternalShard(context, metadata, lifecycle);

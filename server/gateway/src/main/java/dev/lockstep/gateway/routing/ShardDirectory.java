@@ -94,13 +94,7 @@ public final class ShardDirectory implements AutoCloseable {
   private void pollMetadata() {
     while (!closed) {
       try {
-        Topology topology = catalogs.refreshTopology();
-        for (ShardPlacement placement : topology.shards()) {
-          boolean removed =
-              topology.membership().getState(placement.shardId()) == ShardState.REMOVED;
-          updatePrimary(placement, removed ? null : placement.primary());
-        }
-        catalogs.refreshCatalog();
+        catalogs.pollChanges(this::updatePrimaries);
       } catch (MetadataUnavailableException failure) {
         LOG.debug("metadata poll failed", failure);
       } catch (RuntimeException failure) {
@@ -112,6 +106,13 @@ public final class ShardDirectory implements AutoCloseable {
               .toNanos());
     }
     primaries.values().forEach(primary -> primary.link().close());
+  }
+
+  private void updatePrimaries(Topology topology) {
+    for (ShardPlacement placement : topology.shards()) {
+      boolean removed = topology.membership().getState(placement.shardId()) == ShardState.REMOVED;
+      updatePrimary(placement, removed ? null : placement.primary());
+    }
   }
 
   private void updatePrimary(ShardPlacement placement, @Nullable String nodeName) {

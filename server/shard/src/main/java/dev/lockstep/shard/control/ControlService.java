@@ -172,6 +172,12 @@ public final class ControlService implements PrimaryLifecycle {
     }
   }
 
+  @Override
+  public boolean isIdle(int shardId) {
+    ShardPrimary primary = primaries.get(shardId);
+    return primary != null && primary.isIdle();
+  }
+
   /** Returns the decisions that the primaries of this node cannot apply at present. */
   public List<BlockedOperation> listBlockedOperations() {
     return primaries.values().stream()

@@ -21,6 +21,7 @@ import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.data.DataService;
 import dev.lockstep.shard.external.PartitionFollower;
 import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.primary.StateExporter;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -34,8 +35,12 @@ import org.jspecify.annotations.Nullable;
 final class ShardPrimary implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
 
+  /** An idle primary renews at every third interval, so its lease is valid for the next client. */
+  private static final Duration IDLE_RENEWAL_AGE = Duration.ofMillis(1_250);
+
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
 
+  private final IdleDetector idleDetector = new IdleDetector(System::nanoTime);
   private final StateStore store;
   private final StateStore catalogStore;
   private final LocalState state;
@@ -70,7 +75,8 @@ final class ShardPrimary implements AutoCloseable {
     this.store = store;
     state = new LocalState(primary.shardId(), store, engine, peers);
     views = new ViewReader(metadata, primary, state);
-    leaseRenewal = new PeriodicTask(name + " lease renewal", RENEWAL_INTERVAL, this::renewLease);
+    leaseRenewal =
+        new PeriodicTask(name + " lease renewal", RENEWAL_INTERVAL, this::renewLeaseIfDue);
     partitionFollower = primary.isExternal() ? new PartitionFollower(primary, metadata) : null;
     authority =
         new VersionAuthority(
@@ -79,7 +85,8 @@ final class ShardPrimary implements AutoCloseable {
             primary.replication(),
             leaseRenewal::trigger,
             partitionFollower,
-            repairGate);
+            repairGate,
+            idleDetector);
     dataService = dataServer.startService(primary, authority, environment.latencyMonitor());
     scheduler = new OperationScheduler(primary.shardId());
     catalogStore = store.openSibling();
@@ -152,6 +159,7 @@ final class ShardPrimary implements AutoCloseable {
   /** See {@link ShardMethods#SYNC_CATALOG}. */
   ShardMethods.SyncResult syncCatalog(ShardMethods.SyncRequest request)
       throws SQLException, InterruptedException {
+    idleDetector.recordActivity();
     leaseRenewal.trigger();
     CatalogVersions versions = state.getCatalogVersions();
     // Only the stored version proves that the schema changes of all tables are applied too.
@@ -215,6 +223,28 @@ final class ShardPrimary implements AutoCloseable {
     }
     target.drainSource(request.sourceShardId(), request.serverRun(), request.last());
     return true;
+  }
+
+  /** See {@link PrimaryLifecycle#isIdle}. An adopted server can have direct clients. */
+  boolean isIdle() {
+    LeasedView leased = views.findLatest().orElse(null);
+    if (leased == null
+        || !leased.isValid()
+        || leased.view().hasWork()
+        || !state.getChanges().isEmpty()
+        || partitionFollower != null
+        || repairGate.isClosed()
+        || dataService.hasSessions()) {
+      idleDetector.recordActivity();
+    }
+    return idleDetector.pollIdle();
+  }
+
+  private void renewLeaseIfDue() {
+    if (!isIdle()
+        || views.findLatest().filter(leased -> leased.isYoungerThan(IDLE_RENEWAL_AGE)).isEmpty()) {
+      renewLease();
+    }
   }
 
   void renewLease() {

@@ -30,12 +30,14 @@ record VersionAuthority(
     Replication replication,
     Runnable catchUpTrigger,
     @Nullable PartitionFollower partitionFollower,
-    LossRepairGate repairGate)
+    LossRepairGate repairGate,
+    IdleDetector idleDetector)
     implements ServingAuthority {
   private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(2);
 
   @Override
   public Verdict checkVersions(Versions versions) {
+    idleDetector.recordActivity();
     Verdict catalogVerdict = state.getCatalogVersions().checkVersions(versions);
     if (catalogVerdict != Verdict.CURRENT) {
       return catalogVerdict;
@@ -102,6 +104,7 @@ record VersionAuthority(
 
   @Override
   public void awaitVersions(Versions versions, Duration timeout) throws InterruptedException {
+    idleDetector.recordActivity();
     catchUpTrigger.run();
     state.awaitCondition(() -> checkVersions(versions) != Verdict.BEHIND, timeout);
   }
@@ -151,6 +154,7 @@ record VersionAuthority(
 
   @Override
   public boolean confirmPrimary() {
+    idleDetector.recordActivity();
     return views.holdsServingLease() || replication.confirmReplication(REPLICATION_TIMEOUT);
   }
 

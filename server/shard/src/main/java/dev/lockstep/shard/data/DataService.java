@@ -177,6 +177,11 @@ public final class DataService implements AutoCloseable {
     resources.runMaintenance();
   }
 
+  /** Returns whether a gateway has a session link, which may hold an open transaction. */
+  public boolean hasSessions() {
+    return !sessions.getSessions().isEmpty();
+  }
+
   public boolean isTruncating() {
     return sessions.getSessions().stream().anyMatch(GatedSession::isTruncating);
   }

@@ -15,4 +15,12 @@ public interface PrimaryLifecycle {
 
   /** Precedes a planned stop. Afterwards every commit has a known outcome, and none starts. */
   default void stopCommits(int shardId) throws InterruptedException {}
+
+  /**
+   * Returns whether this node is the primary of {@code shardId} and has recently had no client and
+   * no change. Such a primary is checked less often. Does not block.
+   */
+  default boolean isIdle(int shardId) {
+    return false;
+  }
 }

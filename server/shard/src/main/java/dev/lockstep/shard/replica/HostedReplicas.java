@@ -177,7 +177,11 @@ public final class HostedReplicas implements AutoCloseable {
     return new ReplicaProbe.Response(
         replicas.values().stream().map(replica -> replica.handleProbe(probe)).toList(),
         drain.isDrained(),
-        isolation.isIsolated());
+        isolation.isIsolated(),
+        replicas.entrySet().stream()
+            .filter(replica -> replica.getValue().isIdlePrimary())
+            .map(Map.Entry::getKey)
+            .toList());
   }
 
   public ShardReplica getReplica(int shardId) {

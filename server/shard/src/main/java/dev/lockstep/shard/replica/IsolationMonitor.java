@@ -29,7 +29,14 @@ final class IsolationMonitor implements AutoCloseable {
     return isolated;
   }
 
-  private void pollMetadata(MetadataClient metadata) {
+  private void pollMetadata(MetadataClient metadata) throws InterruptedException {
+    // The lease renewals of a primary prove the same as this query.
+    Duration age = metadata.getLastResultAge();
+    while (age.compareTo(POLL_INTERVAL) < 0) {
+      isolated = false;
+      Thread.sleep(POLL_INTERVAL.minus(age));
+      age = metadata.getLastResultAge();
+    }
     try {
       var _ = metadata.query(new Query.GetSummary(), QUERY_TIMEOUT);
       isolated = false;

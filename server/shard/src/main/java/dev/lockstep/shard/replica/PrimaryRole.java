@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class PrimaryRole extends ReplicaRole {
   private static final long HEALTH_CHECK_MILLIS = 250;
   private static final int HEALTH_CHECKS_PER_HEARTBEAT = 2;
+  private static final int HEALTH_CHECKS_PER_IDLE_QUERY = 4;
   private static final long LEASE_POLL_MILLIS = 20;
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(500);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
@@ -202,6 +203,12 @@ final class PrimaryRole extends ReplicaRole {
       throws IOException, InterruptedException {
     for (long checkCount = 0; !switchover.isDue(); checkCount++) {
       replication.checkNoFailoverRequested();
+      if (checkCount % HEALTH_CHECKS_PER_IDLE_QUERY != 0
+          && server.isRunning()
+          && environment.lifecycle().isIdle(placement.shardId())) {
+        sleepUnlessStopped(HEALTH_CHECK_MILLIS);
+        continue;
+      }
       boolean hasNewCommits = checkServer() > replication.getLastHeartbeat().oldestRunningXid() + 1;
       if ((hasNewCommits || replication.getCommitDelayMillis() > 0)
           && checkCount % HEALTH_CHECKS_PER_HEARTBEAT == 0) {

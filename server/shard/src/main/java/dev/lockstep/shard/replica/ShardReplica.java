@@ -89,6 +89,10 @@ public final class ShardReplica implements AutoCloseable {
     return environment.server();
   }
 
+  boolean isIdlePrimary() {
+    return environment.lifecycle().isIdle(environment.shardId());
+  }
+
   boolean isReplaceablePrimary() {
     return role instanceof PrimaryRole primary && !primary.placement.listStandbys().isEmpty();
   }
