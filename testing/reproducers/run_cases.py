@@ -3,6 +3,8 @@
 
 import argparse
 import collections
+import json
+import math
 import os
 import queue
 import re
@@ -18,6 +20,7 @@ from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 ROOT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
+DURATION_FILE_NAME = "durations.json"
 PORTS_PER_JOB = 400
 TIMEOUT_SECONDS = 900
 SKIPPED_EXIT_CODE = 77
@@ -48,6 +51,12 @@ def read_cases(case_file: Path) -> list[Case]:
     return cases
 
 
+def sort_longest_first(cases: list[Case]) -> list[Case]:
+    """Orders cases by the seconds in the duration file. Those that it lacks come first."""
+    durations = json.loads((SCRIPT_DIRECTORY / DURATION_FILE_NAME).read_text())
+    return sorted(cases, key=lambda case: -durations.get(shlex.join(case.command), math.inf))
+
+
 def classify_result(exit_code: int, output: str) -> str:
     """Python also exits with 1 after an uncaught exception, so a bug requires its verdict line."""
     if exit_code == 1 and re.search(r"^(\d\d:\d\d:\d\d )?BUG\b", output, re.MULTILINE):
@@ -55,8 +64,8 @@ def classify_result(exit_code: int, output: str) -> str:
     return {0: "correct", SKIPPED_EXIT_CODE: "skipped"}.get(exit_code, "error")
 
 
-def run_case(case: Case, base_port: int, log_directory: Path) -> str:
-    """Prints the result of case, and returns "passed", "failed" or "skipped"."""
+def run_case(case: Case, base_port: int, log_directory: Path, durations: dict[str, int]) -> str:
+    """Prints the result of case, adds its seconds to durations, and returns "passed", "failed" or "skipped"."""
     log_file = log_directory / (re.sub(r"\W+", "-", " ".join([case.bug_id, *case.command])) + ".log")
     start_time = time.monotonic()
     with log_file.open("w") as log:
@@ -69,12 +78,13 @@ def run_case(case: Case, base_port: int, log_directory: Path) -> str:
             cwd="/",
             env={**DEFAULT_ENVIRONMENT, **os.environ, "BASE_PORT": str(base_port)},
         )
+    durations[shlex.join(case.command)] = duration_seconds = round(time.monotonic() - start_time)
     output = log_file.read_text(errors="replace")
     result = classify_result(exit_code, output)
     status = "skipped" if result == "skipped" else "passed" if result in ACCEPTED_RESULTS[case.state] else "failed"
     summary = (
         f"{case.bug_id} {status}: listed as {case.state}, result {result}"
-        f" in {time.monotonic() - start_time:.0f} s ({shlex.join(case.command)})"
+        f" in {duration_seconds} s ({shlex.join(case.command)})"
     )
     if status == "failed":
         summary = "\n".join([f"[ERROR]   Case {summary}", *(f"    {line[:300]}" for line in output.splitlines()[-25:])])
@@ -123,6 +133,7 @@ def main() -> int:
         base_ports.put(int(os.environ.get("BASE_PORT", 9000)) + index * PORTS_PER_JOB)
 
     start_lock = threading.Lock()
+    durations: dict[str, int] = {}
 
     def run_on_free_ports(case: Case) -> str:
         with start_lock:
@@ -130,12 +141,13 @@ def main() -> int:
                 wait_for_idle_cpu(lambda: arguments.yield_while.exists() or base_ports.qsize() <= arguments.jobs / 2)
             base_port = base_ports.get()
         try:
-            return run_case(case, base_port, log_directory)
+            return run_case(case, base_port, log_directory, durations)
         finally:
             base_ports.put(base_port)
 
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        counts = collections.Counter(pool.map(run_on_free_ports, cases))
+        counts = collections.Counter(pool.map(run_on_free_ports, sort_longest_first(cases)))
+    (log_directory / DURATION_FILE_NAME).write_text(json.dumps(durations, indent=2, sort_keys=True) + "\n")
     print(f"reproducers: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
     return int(counts["failed"] > 0)
 
