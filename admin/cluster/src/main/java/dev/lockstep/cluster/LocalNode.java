@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 public record LocalNode(Path clusterDirectory, NodeConfig config) {
   private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(10);
 
   public Path getDataDirectory() {
     return clusterDirectory.resolve("data").resolve(config.name());
@@ -74,8 +75,21 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
     resume();
     List<ProcessHandle> jvm = findProcess().stream().toList();
     jvm.forEach(ProcessHandle::destroy);
-    waitForExit(jvm);
+    Polling.waitUntil(
+        SHUTDOWN_TIMEOUT, EXIT_POLL_INTERVAL, () -> jvm.stream().allMatch(LocalNode::hasExited));
     kill();
+  }
+
+  /** A container's init process can take seconds to reap a zombie, which counts as alive. */
+  static boolean hasExited(ProcessHandle process) {
+    try {
+      // The main thread is a zombie while the other threads still hold the files and ports.
+      return !process.isAlive()
+          || Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status"))
+              .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+    } catch (IOException _) {
+      return !process.isAlive();
+    }
   }
 
   /** Sends SIGKILL to every process of the node, waits for their exit and frees shared memory. */
@@ -156,7 +170,7 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
   private static void waitForExit(List<ProcessHandle> processes) throws InterruptedException {
     Polling.waitUntil(
         SHUTDOWN_TIMEOUT,
-        Duration.ofMillis(10),
+        EXIT_POLL_INTERVAL,
         () -> processes.stream().noneMatch(ProcessHandle::isAlive));
   }
 
