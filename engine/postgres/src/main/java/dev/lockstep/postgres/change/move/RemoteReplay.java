@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.move;
 
 import static dev.lockstep.core.Sql.joinIdentifiers;
+import static dev.lockstep.core.Sql.quoteLiteral;
 
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.SqlState;
@@ -42,15 +43,31 @@ final class RemoteReplay {
 
   /** Finds the end of the used blocks; PostgreSQL can extend a heap by 512 empty ones. */
   private static final String QUERY_END_BLOCK =
+      "SELECT greatest(%2$s, (max(ctid)::text::point)[0]::bigint + 1) FROM %1$s WHERE ctid >="
+          + " format('(%%s,0)', %2$s)::tid";
+
+  /**
+   * The lock precedes the snapshot, so that no rewrite of the table lies between them. All values
+   * come in one round trip, because the writers wait for the last round.
+   */
+  private static final String QUERY_STATE =
       """
-      SET LOCAL enable_seqscan = off;
-      SELECT greatest(%2$d, (max(ctid)::text::point)[0]::bigint + 1) FROM %1$s WHERE ctid >= '(%2$d,0)'
+      LOCK TABLE %1$s IN ACCESS SHARE MODE; SET LOCAL enable_seqscan = off; SET LOCAL enable_nestloop = off;
+      SELECT %3$s, pg_relation_filenode(%2$s), block_count, (%4$s), (%5$s)
+      FROM (SELECT pg_relation_size(%2$s) / current_setting('block_size')::integer OFFSET 0) heap(block_count)
       """;
 
   private static final long MAX_EMPTY_BLOCK_COUNT = 1_024;
 
   /** After a complete round, the partition equals the source in the round's snapshot */
   record Round(boolean complete, long rowCount, long entryCount) {}
+
+  /**
+   * The source in the snapshot of a statement.
+   *
+   * @param endBlock follows the last block with a visible row, or else is the search's first block
+   */
+  private record SourceState(long blockCount, long endBlock, long entryCount) {}
 
   private final IncomingContext context;
   private final SourcePartition source;
@@ -71,6 +88,9 @@ final class RemoteReplay {
 
   /** No round has read a row at or after this block. */
   private long unreadBlock;
+
+  /** False if the last round found no row at or after {@code watermarkBlock}. */
+  private boolean hasNewBlocks = true;
 
   RemoteReplay(IncomingContext context, Capture capture, Checkpoint checkpoint) {
     this.context = context;
@@ -128,7 +148,7 @@ final class RemoteReplay {
   long advanceWatermark() throws SQLException, InterruptedException {
     segments.reclaimSpace(unreclaimedEntryCount);
     unreclaimedEntryCount = 0;
-    if (openWriters.isEmpty()) {
+    if (openWriters.isEmpty() && hasNewBlocks) {
       source.getPrimary().runInTransaction(Durability.ASYNCHRONOUS, this::raiseWatermark);
     }
     if (openWriters.isEmpty()
@@ -147,11 +167,9 @@ final class RemoteReplay {
   }
 
   private void raiseWatermark(Connection connection) throws SQLException {
-    long firstBlock =
-        Math.max(
-            Math.max(checkpoint.startBlock(), watermarkBlock),
-            readBlockCount(connection) - MAX_EMPTY_BLOCK_COUNT);
-    long endBlock = readEndBlock(connection, firstBlock);
+    long endBlock =
+        readState(connection, Math.max(checkpoint.startBlock(), watermarkBlock), "SELECT 0")
+            .endBlock();
     if (endBlock > watermarkBlock) {
       watermark.raiseBlock(connection, endBlock);
       openWriters = watermark.readOpenWriters(connection);
@@ -159,11 +177,29 @@ final class RemoteReplay {
     }
   }
 
-  private long readEndBlock(Connection connection, long firstBlock) throws SQLException {
+  /** Throws 40001 if {@code connection} reaches another incarnation. */
+  private SourceState readState(Connection connection, long firstBlock, String entryCountQuery)
+      throws SQLException {
+    String table = source.getTable();
+    String searchStart =
+        "greatest(%d, block_count - %d)".formatted(firstBlock, MAX_EMPTY_BLOCK_COUNT);
     return VerbatimSql.queryOne(
         connection,
-        QUERY_END_BLOCK.formatted(source.getTable(), firstBlock),
-        row -> row.getLong(1));
+        QUERY_STATE.formatted(
+            table,
+            quoteLiteral(table),
+            SourcePartition.SERVER_RUN,
+            QUERY_END_BLOCK.formatted(table, searchStart),
+            entryCountQuery),
+        row -> {
+          if (!capture.serverRun().equals(row.getString(1))
+              || capture.filenode() != row.getLong(2)) {
+            throw new SQLException(
+                "the source of " + context.getTable() + " has restarted or was rewritten",
+                SqlState.SERIALIZATION_FAILURE);
+          }
+          return new SourceState(row.getLong(3), row.getLong(4), row.getLong(5));
+        });
   }
 
   private boolean haveWritersEnded(Connection connection) throws SQLException {
@@ -175,17 +211,6 @@ final class RemoteReplay {
         row -> row.getBoolean(1),
         capture.serverRun(),
         openWriters.toArray(Long[]::new));
-  }
-
-  /** Throws 40001 if {@code connection} reaches another incarnation. */
-  private long readBlockCount(Connection connection) throws SQLException {
-    Capture current = source.readCapture(connection);
-    if (!current.getIncarnation().equals(capture.getIncarnation())) {
-      throw new SQLException(
-          "the source of " + context.getTable() + " has restarted or was rewritten",
-          SqlState.SERIALIZATION_FAILURE);
-    }
-    return current.blockCount();
   }
 
   Round runRound() throws SQLException, InterruptedException {
@@ -242,74 +267,81 @@ final class RemoteReplay {
   private Round runRound(
       boolean bounded, ChangeConnections.Action logReader, ChangeConnections.Action afterRound)
       throws SQLException, InterruptedException {
-    String log = capture.tables().getLogTable();
-    String oldestEntries = "SELECT ctid FROM " + log + " LIMIT " + MAX_ROUND_ENTRY_COUNT;
     return source
         .getPrimary()
         .callInSnapshot(
             Durability.ASYNCHRONOUS,
             connection -> {
-              // The lock precedes the snapshot, so that no rewrite of the table lies between them.
-              long entryCount =
-                  VerbatimSql.queryOne(
-                      connection,
-                      "LOCK TABLE %s IN ACCESS SHARE MODE; SET LOCAL enable_seqscan = off; SET LOCAL enable_nestloop = off; SELECT count(*) FROM (%s) entry"
-                          .formatted(source.getTable(), oldestEntries),
-                      row -> row.getLong(1));
-              if (entryCount > 0) {
-                logReader.run(connection);
-              }
-              long startBlock = checkpoint.startBlock();
-              long blockCount = readBlockCount(connection);
-              boolean readsAllEntries = !bounded || entryCount < MAX_ROUND_ENTRY_COUNT;
-              boolean readsAllBlocks = !bounded || blockCount - startBlock <= MAX_ROUND_BLOCK_COUNT;
-              long nextBlock =
-                  Math.clamp(
-                      stableBlock,
-                      startBlock,
-                      readsAllBlocks ? MAX_BLOCK : startBlock + MAX_ROUND_BLOCK_COUNT);
-              long rowCount = 0;
-              if (entryCount > 0 || blockCount > startBlock) {
-                long endBlock = readsAllBlocks ? readEndBlock(connection, startBlock) : nextBlock;
-                long firstNewBlock =
-                    bounded ? Math.clamp(unreadBlock, startBlock, endBlock) : endBlock;
-                unreadBlock = Math.max(unreadBlock, endBlock);
-                String query =
-                    source.buildChangeQuery(
-                        "DELETE FROM %s WHERE %s RETURNING %s"
-                            .formatted(
-                                log,
-                                readsAllEntries
-                                    ? "true"
-                                    : "ctid = ANY (ARRAY(" + oldestEntries + "))",
-                                joinIdentifiers(source.template().sourceKey())),
-                        new BlockRange(startBlock, firstNewBlock),
-                        endBlock);
-                rowCount =
-                    bounded
-                        ? context
-                            .getApplier()
-                            .applyInBatches(
-                                connection,
-                                source.buildUnloggedRowQuery(
-                                    log, new BlockRange(firstNewBlock, endBlock)),
-                                query,
-                                createTrendSampler())
-                        : context.getApplier().applyAtomically(connection, query, true);
-              }
-              if (rowCount > 0) {
-                context.confirmReplication();
-              }
-              if (nextBlock > startBlock) {
-                commitCheckpoint(
-                    Durability.ASYNCHRONOUS, _ -> checkpoint.withStartBlock(nextBlock));
-              }
-              Round round = new Round(readsAllEntries && readsAllBlocks, rowCount, entryCount);
-
+              Round round = replaySnapshot(connection, bounded, logReader);
               if (round.complete()) {
                 afterRound.run(connection);
               }
               return round;
             });
+  }
+
+  private Round replaySnapshot(
+      Connection connection, boolean bounded, ChangeConnections.Action logReader)
+      throws SQLException, InterruptedException {
+    long startBlock = checkpoint.startBlock();
+    SourceState state =
+        readState(
+            connection, startBlock, "SELECT count(*) FROM (" + buildOldestEntries() + ") entry");
+    hasNewBlocks = state.endBlock() > watermarkBlock;
+    if (state.entryCount() > 0) {
+      logReader.run(connection);
+    }
+    boolean readsAllEntries = !bounded || state.entryCount() < MAX_ROUND_ENTRY_COUNT;
+    boolean readsAllBlocks = !bounded || state.blockCount() - startBlock <= MAX_ROUND_BLOCK_COUNT;
+    long nextBlock =
+        Math.clamp(
+            stableBlock,
+            startBlock,
+            readsAllBlocks ? MAX_BLOCK : startBlock + MAX_ROUND_BLOCK_COUNT);
+    BlockRange blocks = new BlockRange(startBlock, readsAllBlocks ? state.endBlock() : nextBlock);
+    long rowCount =
+        state.entryCount() > 0 || blocks.end() > startBlock
+            ? applyRows(connection, blocks, bounded, readsAllEntries)
+            : 0;
+    if (rowCount > 0) {
+      context.confirmReplication();
+    }
+    if (nextBlock > startBlock) {
+      commitCheckpoint(Durability.ASYNCHRONOUS, _ -> checkpoint.withStartBlock(nextBlock));
+    }
+    return new Round(readsAllEntries && readsAllBlocks, rowCount, state.entryCount());
+  }
+
+  /** Applies the logged keys and the rows of {@code blocks}, and returns their number. */
+  private long applyRows(
+      Connection connection, BlockRange blocks, boolean bounded, boolean readsAllEntries)
+      throws SQLException, InterruptedException {
+    String log = capture.tables().getLogTable();
+    long firstNewBlock =
+        bounded ? Math.clamp(unreadBlock, blocks.start(), blocks.end()) : blocks.end();
+    unreadBlock = Math.max(unreadBlock, blocks.end());
+    String query =
+        source.buildChangeQuery(
+            "DELETE FROM %s WHERE %s RETURNING %s"
+                .formatted(
+                    log,
+                    readsAllEntries ? "true" : "ctid = ANY (ARRAY(" + buildOldestEntries() + "))",
+                    joinIdentifiers(source.template().sourceKey())),
+            new BlockRange(blocks.start(), firstNewBlock),
+            blocks.end());
+    return bounded
+        ? context
+            .getApplier()
+            .applyInBatches(
+                connection,
+                source.buildUnloggedRowQuery(log, new BlockRange(firstNewBlock, blocks.end())),
+                query,
+                createTrendSampler())
+        : context.getApplier().applyAtomically(connection, query, true);
+  }
+
+  private String buildOldestEntries() {
+    return "SELECT ctid FROM %s LIMIT %d"
+        .formatted(capture.tables().getLogTable(), MAX_ROUND_ENTRY_COUNT);
   }
 }
