@@ -26,6 +26,7 @@ public final class PostgresServer implements AutoCloseable {
 
   static final String DATA = "data";
   static final String STAGING = "staging";
+  static final String VERSION_FILE = DATA + "/PG_VERSION";
   static final String STANDBY_SIGNAL = DATA + "/standby.signal";
 
   private static final String COPY = "copy";
@@ -38,7 +39,12 @@ public final class PostgresServer implements AutoCloseable {
   private final RolePasswords passwords;
   private volatile Map<String, String> tlsProperties = Map.of();
 
-  /** Creates {@code directory} if it is missing. Starts nothing. */
+  /**
+   * Creates {@code directory} if it is missing. Starts nothing.
+   *
+   * @param installation is used unless the data has another major version
+   * @throws IOException if no installation has the major version of the data
+   */
   public PostgresServer(
       PostgresInstallation installation,
       Path directory,
@@ -47,6 +53,7 @@ public final class PostgresServer implements AutoCloseable {
       throws IOException {
     this.installation = installation;
     this.directory = new ServerDirectory(installation, directory);
+    this.directory.selectInstallation();
     this.postmaster = new Postmaster(this.directory);
     this.configuration = new ServerConfiguration(this.directory, port);
     this.directory.writeFile(ServerConfiguration.WAL_LIMIT_FILE, "");
@@ -107,15 +114,17 @@ public final class PostgresServer implements AutoCloseable {
     configuration.writePasswordFile(passwords.getConfiguredPassword(PostgresRole.REPLICATION));
   }
 
-  /** Returns whether a data directory exists that is not in the middle of a rewind. */
+  /**
+   * Returns whether a data directory exists that is not in the middle of a rewind, readable or not.
+   */
   public boolean hasData() {
-    return Files.exists(getDataDirectory().resolve("global/pg_control"))
+    return !Files.notExists(getDataDirectory().resolve("global/pg_control"))
         && !Files.exists(directory.resolvePath(DataRebuilder.REWIND_MARKER));
   }
 
   /** Returns a file in the data directory that the running server never modifies. */
   public Path getVersionFile() {
-    return getDataDirectory().resolve("PG_VERSION");
+    return directory.resolvePath(VERSION_FILE);
   }
 
   public WalDirectory getWalDirectory() {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +35,12 @@ final class Postmaster {
   private static final int LOG_TAIL_BYTES = 1500;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
+  /** Other failures of a start concern the settings, the port, the memory or permissions. */
+  private static final Pattern DATA_FAILURE =
+      Pattern.compile("startup process|checksum in control file|valid data directory");
+
   private final ServerDirectory directory;
+  private long logStartOffset;
   private volatile @Nullable Process process;
 
   Postmaster(ServerDirectory directory) {
@@ -75,13 +81,18 @@ final class Postmaster {
     }
   }
 
-  /** Returns once the postmaster handles signals. */
+  /**
+   * Returns once the postmaster handles signals.
+   *
+   * @throws CorruptDataException if the server has exited because of its data
+   */
   void start() throws IOException {
     List<String> arguments =
         List.of(
             "-D",
             directory.resolveProgramPath(PostgresServer.DATA),
             "--config-file=" + directory.resolveProgramPath(ServerConfiguration.SETTINGS_FILE));
+    logStartOffset = directory.resolvePath(LOG_FILE).toFile().length();
     Process started =
         directory
             .buildProcess("postgres", arguments)
@@ -118,9 +129,13 @@ final class Postmaster {
     Process started = requireNonNull(process);
     while (!isExpected.test(readStatus(started.pid()))) {
       if (!started.isAlive()) {
-        throw new IOException(
+        String logTail = readLogTail();
+        String message =
             "postgres exited with code %d during startup; %s ends with: %s"
-                .formatted(started.exitValue(), directory.resolvePath(LOG_FILE), readLogTail()));
+                .formatted(started.exitValue(), directory.resolvePath(LOG_FILE), logTail);
+        throw DATA_FAILURE.matcher(logTail).find()
+            ? new CorruptDataException(message)
+            : new IOException(message);
       }
       sleepPollInterval();
     }
@@ -210,7 +225,10 @@ final class Postmaster {
   private String readLogTail() throws IOException {
     Path logFile = directory.resolvePath(LOG_FILE);
     try (InputStream log = Files.newInputStream(logFile)) {
-      log.skipNBytes(Math.max(0, Files.size(logFile) - LOG_TAIL_BYTES));
+      long logBytes = Files.size(logFile);
+      // A rotation truncates the file.
+      log.skipNBytes(
+          Math.max(logStartOffset <= logBytes ? logStartOffset : 0, logBytes - LOG_TAIL_BYTES));
       return new String(log.readAllBytes(), UTF_8).strip();
     }
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.common.DurableFiles;
@@ -38,10 +39,13 @@ final class ServerDirectory {
 
   record ProgramResult(int exitCode, String output) {}
 
-  private final PostgresInstallation installation;
   private final Path root;
   private final @Nullable UserPrincipal unprivilegedOwner;
   private final boolean inheritsDescriptor;
+  private PostgresInstallation installation;
+
+  /** The content of PG_VERSION for which {@code installation} was selected. */
+  private String selectedVersion = "";
 
   ServerDirectory(PostgresInstallation installation, Path directory) throws IOException {
     this.installation = installation;
@@ -50,6 +54,23 @@ final class ServerDirectory {
     this.unprivilegedOwner = isRoot ? findUnprivilegedUser(root) : null;
     this.inheritsDescriptor = isRoot && !areAncestorsTraversable(root);
     restrictAccess(root, "rwx------");
+  }
+
+  /**
+   * Returns the programs of the major version that the data has, which a clone can change. Those of
+   * another version would misread the control file and the WAL as corrupt.
+   */
+  synchronized PostgresInstallation selectInstallation() throws IOException {
+    Path versionFile = resolvePath(PostgresServer.VERSION_FILE);
+    String version =
+        Files.exists(versionFile) ? Files.readString(versionFile, ISO_8859_1).strip() : "";
+    if (!version.equals(selectedVersion) && version.matches("\\d{1,3}")) {
+      installation =
+          installation.selectMajorVersion(
+              Integer.parseInt(version), resolvePath(PostgresServer.DATA));
+      selectedVersion = version;
+    }
+    return installation;
   }
 
   /** Returns the path by which this process addresses {@code name}. */
@@ -132,7 +153,7 @@ final class ServerDirectory {
   }
 
   /** Returns a builder for a PostgreSQL program, with standard error merged into its output. */
-  ProcessBuilder buildProcess(String program, List<String> arguments) {
+  ProcessBuilder buildProcess(String program, List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>();
     if (inheritsDescriptor) {
       command.addAll(List.of("sh", "-c", "exec \"$@\" 9<\"$0\"", root.toString()));
@@ -145,7 +166,7 @@ final class ServerDirectory {
               "--regid=" + UNPRIVILEGED_GROUP_ID,
               "--clear-groups"));
     }
-    command.add(installation.binDirectory().resolve(program).toString());
+    command.add(selectInstallation().binDirectory().resolve(program).toString());
     command.addAll(arguments);
     ProcessBuilder builder =
         new ProcessBuilder(command).directory(new File("/")).redirectErrorStream(true);

@@ -5,16 +5,61 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.postgres.Jdbc;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 class PostgresServerTest {
   @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
+
+  @Test
+  void refusesDataOfAMajorVersionThatIsNotInstalled(@TempDir Path directory) throws Exception {
+    Files.writeString(
+        Files.createDirectory(directory.resolve("data")).resolve("PG_VERSION"), "99\n");
+    assertThatThrownBy(
+            () ->
+                new PostgresServer(
+                    PostgresInstallation.findInstallation(), directory, 1, _ -> "unused"))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageMatching(".* has data of PostgreSQL 99, but .* has PostgreSQL 1[5-8]: .*");
+  }
+
+  @Test
+  void doesNotReportClonedDataOfAnotherMajorVersionAsCorrupt() throws Exception {
+    PostgresServer server = POSTGRES.getServer();
+    String version = Files.readString(server.getVersionFile());
+    Files.writeString(server.getVersionFile(), "99\n");
+    try {
+      assertThatThrownBy(() -> server.getWalDirectory().scanEndPosition())
+          .isExactlyInstanceOf(IOException.class)
+          .hasMessageContaining("has data of PostgreSQL 99");
+    } finally {
+      Files.writeString(server.getVersionFile(), version);
+    }
+  }
+
+  @Test
+  void distinguishesCorruptDataFromAnInvalidSetting() throws Exception {
+    PostgresServer server = POSTGRES.getServer();
+    server.stopImmediately();
+    Path walDirectory = server.getDataDirectory().resolve("pg_wal");
+    Path movedDirectory = Files.move(walDirectory, walDirectory.resolveSibling("moved"));
+    try {
+      assertThatThrownBy(() -> server.start(Map.of())).isInstanceOf(CorruptDataException.class);
+      assertThatThrownBy(() -> server.start(Map.of("shared_preload_libraries", "missing")))
+          .isExactlyInstanceOf(IOException.class);
+    } finally {
+      Files.move(movedDirectory, walDirectory);
+      server.start(Map.of());
+    }
+  }
 
   @Test
   void keepsCommittedRowsThroughCrash() throws Exception {

@@ -6,8 +6,10 @@ import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.postgres.server.CorruptDataException;
 import dev.lockstep.postgres.server.DataRebuilder;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -104,12 +106,21 @@ final class StandbyRole extends ReplicaRole {
       }
       server.reconfigure(settings, plan.source());
     } else {
+      restartServer(plan, requireNonNull(position));
+    }
+  }
+
+  /** Only a start that reads the data counts toward a clone, which cures no other failure. */
+  private void restartServer(StandbyPlan plan, WalPosition end) throws IOException {
+    if (end.term() < placement.term()) {
+      server.getWalDirectory().discardIncompleteRecord(end);
+    }
+    try {
+      server.startStandby(environment.tuning().settings(), plan.source(), end.term());
       failedStartCount++;
-      WalPosition end = requireNonNull(position);
-      if (end.term() < placement.term()) {
-        server.getWalDirectory().discardIncompleteRecord(end);
-      }
-      server.startStandby(settings, plan.source(), end.term());
+    } catch (CorruptDataException | NoSuchFileException failure) {
+      failedStartCount++;
+      throw failure;
     }
   }
 
