@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,32 @@ class ReplayBoundsTest extends CutoverTestBase {
     waitUntil(() -> queryShadow("SELECT sum(n) FROM %s") == 30_000);
     assertThat(getLargestTransactionRowCount()).isLessThanOrEqualTo(2_000);
     table.commitAndCompare(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DDL, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (day, v)"})
+  void statementsDoNotGrowWithTheUpdatesOfOneRow(String ddl) throws Exception {
+    LongAccumulator maxScriptLength = new LongAccumulator(Math::max, 0);
+    table
+        .getEnvironment()
+        .setStatementListener(script -> maxScriptLength.accumulate(script.length()));
+    table.executeOnBoth("INSERT INTO t SELECT 0, -i, -i FROM generate_series(1, 5000) i");
+    table.buildChange(ddl).close();
+    try (Connection client = table.openClient()) {
+      Jdbc.execute(client, "SET synchronous_commit = off");
+      Jdbc.execute(
+          client,
+          """
+          DO $$ BEGIN FOR i IN 1..30000 LOOP
+            UPDATE t SET n = n + 1 WHERE day = 0 AND id = 3;
+            IF i % 20 = 0 THEN COMMIT; END IF;
+          END LOOP; END $$
+          """);
+    }
+    table.executeIn(table.getControlNamespace(), "UPDATE t SET n = 30000 WHERE id = 3");
+    table.executeOnBoth("UPDATE t SET n = 1 WHERE id < 0; DELETE FROM t WHERE id = 6");
+    table.commitAndCompare(table.reopenChange());
+    assertThat(maxScriptLength.get()).isLessThan(100_000);
   }
 
   @Test

@@ -18,19 +18,23 @@ final class BatchCursor {
   static BatchCursor openCursor(Connection connection, String query) throws SQLException {
     Jdbc.execute(
         connection,
-        "SET LOCAL cursor_tuple_fraction = 1; DECLARE batches NO SCROLL CURSOR FOR " + query);
+        "SET LOCAL cursor_tuple_fraction = 1; DECLARE batches SCROLL CURSOR FOR " + query);
     return new BatchCursor(connection);
   }
 
   /** Returns at most {@code maxCount} values, and none after the last one. */
-  synchronized List<String> fetchValues(long maxCount) throws SQLException {
-    return VerbatimSql.queryList(
-        connection, "FETCH " + maxCount + " batches", row -> row.getString(1));
+  List<String> fetchValues(long maxCount) throws SQLException {
+    return fetchRows("FORWARD " + maxCount);
   }
 
-  /** Returns the next value, or null after the last one. */
-  @Nullable String fetchBatch() throws SQLException {
-    List<String> values = fetchValues(1);
+  private synchronized List<String> fetchRows(String direction) throws SQLException {
+    return VerbatimSql.queryList(
+        connection, "FETCH " + direction + " batches", row -> row.getString(1));
+  }
+
+  /** Returns the value at the zero-based {@code index}, or null after the last one. */
+  @Nullable String fetchValue(int index) throws SQLException {
+    List<String> values = fetchRows("ABSOLUTE " + (index + 1));
     return values.isEmpty() ? null : values.getFirst();
   }
 }

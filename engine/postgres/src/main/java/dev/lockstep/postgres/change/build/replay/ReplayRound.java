@@ -15,9 +15,13 @@ import dev.lockstep.postgres.change.WriterLocks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 
 /**
@@ -73,16 +77,27 @@ record ReplayRound(
     checkCollisions();
     String snapshot =
         VerbatimSql.queryOne(leader, "SELECT pg_export_snapshot()", row -> row.getString(1));
+    boolean hasHotLocator =
+        backlog.entryCount() > ReplayStatements.MAX_LISTED_ENTRY_COUNT
+            && VerbatimSql.queryOne(
+                leader, statements.buildHotLocatorSearch(), row -> row.getBoolean(1));
     BatchCursor cursor =
-        BatchCursor.openCursor(leader, statements.buildBatchFilters(backlog.hasToast()));
-    Queue<String> rejectedFilters = new ConcurrentLinkedQueue<>();
+        BatchCursor.openCursor(
+            leader, statements.buildBatchFilters(backlog.hasToast(), hasHotLocator));
+    AtomicInteger nextIndex = new AtomicInteger();
+    Set<Integer> rejectedIndexes = new ConcurrentSkipListSet<>();
     AtomicBoolean yielded = new AtomicBoolean();
     ParallelTasks.runTasks(
         workerCount,
         _ -> {
-          for (String filter = cursor.fetchBatch(); filter != null; filter = cursor.fetchBatch()) {
+          while (true) {
+            int index = nextIndex.getAndIncrement();
+            String filter = cursor.fetchValue(index);
+            if (filter == null) {
+              return;
+            }
             if (!tryReplayBatch(snapshot, filter)) {
-              rejectedFilters.add(filter);
+              rejectedIndexes.add(index);
             }
             if (yielded.get() || shouldYield.isMet()) {
               yielded.set(true);
@@ -90,9 +105,9 @@ record ReplayRound(
             }
           }
         });
-    if (!yielded.get() && !rejectedFilters.isEmpty()) {
-      runPass(snapshot, List.copyOf(rejectedFilters), workerCount, statements::buildEviction);
-      runPass(snapshot, List.copyOf(rejectedFilters), workerCount, statements::buildReinsertion);
+    if (!yielded.get() && !rejectedIndexes.isEmpty()) {
+      runPass(snapshot, cursor, rejectedIndexes, workerCount, statements::buildEviction);
+      runPass(snapshot, cursor, rejectedIndexes, workerCount, statements::buildReinsertion);
     }
     return !yielded.get();
   }
@@ -116,14 +131,21 @@ record ReplayRound(
     }
   }
 
+  /** Fetches the filters again, because together they are as large as the log. */
   private void runPass(
-      String snapshot, List<String> filters, int workerCount, UnaryOperator<String> buildStatement)
+      String snapshot,
+      BatchCursor cursor,
+      Set<Integer> indexes,
+      int workerCount,
+      UnaryOperator<String> buildStatement)
       throws SQLException, InterruptedException {
+    Queue<Integer> pending = new ConcurrentLinkedQueue<>(indexes);
     ParallelTasks.runTasks(
         workerCount,
-        worker -> {
-          for (int index = worker; index < filters.size(); index += workerCount) {
-            runBatch(snapshot, buildStatement.apply(filters.get(index)));
+        _ -> {
+          for (Integer index = pending.poll(); index != null; index = pending.poll()) {
+            runBatch(
+                snapshot, buildStatement.apply(Objects.requireNonNull(cursor.fetchValue(index))));
           }
         });
   }

@@ -27,6 +27,9 @@ public record ReplayStatements(PartitionTables partition, ColumnLineage lineage)
   /** Limits a transaction to 2,000 entries or 8 MiB, plus the entries and bytes of one row. */
   static final long BATCH_WEIGHT = 2_000;
 
+  /** A locator with more entries is hot: its filter selects them without listing them. */
+  static final long MAX_LISTED_ENTRY_COUNT = 20_000;
+
   static final long BYTES_PER_WEIGHT = 4_096;
 
   static final String ALL_ENTRIES = "true";
@@ -62,17 +65,51 @@ public record ReplayStatements(PartitionTables partition, ColumnLineage lineage)
 
   /** Returns the weight of the log. */
   String buildWeightSum() {
-    return "SELECT coalesce(sum(weight), 0) FROM (%s) keys".formatted(buildKeyWeights(true));
+    return "SELECT coalesce(sum(weight), 0) FROM (%s) keys"
+        .formatted(buildKeyWeights(true, ALL_ENTRIES));
   }
 
-  /** Divides the log into batches of adjacent locators, and returns the filter of each. */
-  String buildBatchFilters(boolean hasToast) {
+  /** Returns whether the log has a hot locator. */
+  String buildHotLocatorSearch() {
+    return "SELECT EXISTS (SELECT FROM %s GROUP BY %s HAVING count(*) > %d)"
+        .formatted(buildLocatedEntries(), buildLocatorColumns(), MAX_LISTED_ENTRY_COUNT);
+  }
+
+  /**
+   * Divides the log into batches, and returns the filter of each. The hot locators share the first
+   * one, because its filter scans the whole log.
+   */
+  String buildBatchFilters(boolean hasToast, boolean hasHotLocator) {
+    return hasHotLocator
+        ? "SELECT %s UNION ALL (%s)"
+            .formatted(
+                quoteLiteral("(tableoid, ctid) IN " + buildEntryLocations(true)),
+                buildListFilters(
+                    hasToast, "(entry.tableoid, entry.ctid) IN " + buildEntryLocations(false)))
+        : buildListFilters(hasToast, ALL_ENTRIES);
+  }
+
+  /** Selects the entries of the hot locators, or those of the others. */
+  private String buildEntryLocations(boolean isHot) {
+    return """
+    (SELECT segment, location FROM (SELECT entry.tableoid AS segment, entry.ctid AS location,
+      count(*) OVER (PARTITION BY %s) AS entry_count FROM %s) counted WHERE entry_count %s %d)
+    """
+        .formatted(
+            buildLocatorColumns(),
+            buildLocatedEntries(),
+            isHot ? ">" : "<=",
+            MAX_LISTED_ENTRY_COUNT);
+  }
+
+  /** Lists the entries that satisfy {@code condition} in batches of adjacent locators. */
+  private String buildListFilters(boolean hasToast, String condition) {
     return """
     SELECT format('tableoid = %%1$s AND ctid = ANY (%%2$L) OR tableoid <> %%1$s AND ctid = ANY (%%3$L)',
       %s::regclass::oid, concat('{', string_agg(main, ','), '}'), concat('{', string_agg(alternate, ','), '}'))
     FROM (%s) keys GROUP BY batch ORDER BY batch
     """
-        .formatted(quoteLiteral(partition.getLogTable()), buildKeyWeights(hasToast));
+        .formatted(quoteLiteral(partition.getLogTable()), buildKeyWeights(hasToast, condition));
   }
 
   /** Updates, deletes and inserts shadow rows. A unique value that moves can make it fail. */
@@ -201,22 +238,31 @@ public record ReplayStatements(PartitionTables partition, ColumnLineage lineage)
   }
 
   /** The window frame includes the peers of a row, so equal locators share a batch. */
-  private String buildKeyWeights(boolean hasToast) {
+  private String buildKeyWeights(boolean hasToast, String condition) {
     String weight = "count(*)" + (hasToast ? " + " + buildValueWeight() : "");
     return """
     SELECT %1$s AS weight, div(sum(%1$s) OVER (ORDER BY %2$s) - 1, %3$d) AS batch,
       string_agg('"' || entry.ctid || '"', ',') FILTER (WHERE entry.tableoid = %4$s::regclass) AS main,
       string_agg('"' || entry.ctid || '"', ',') FILTER (WHERE entry.tableoid <> %4$s::regclass) AS alternate
-    FROM %5$s entry, LATERAL (%6$s) locator GROUP BY %2$s, %7$s
+    FROM %5$s WHERE %6$s GROUP BY %2$s, %7$s
     """
         .formatted(
             weight,
-            qualifyColumns("locator", getMapping().locator().columns()),
+            buildLocatorColumns(),
             BATCH_WEIGHT,
             quoteLiteral(partition.getLogTable()),
-            partition.getLogTable(),
-            getMapping().locator().applyTo("SELECT entry.*"),
+            buildLocatedEntries(),
+            condition,
             qualifyColumns("entry", getMapping().sourceKey()));
+  }
+
+  private String buildLocatedEntries() {
+    return "%s entry, LATERAL (%s) locator"
+        .formatted(partition.getLogTable(), getMapping().locator().applyTo("SELECT entry.*"));
+  }
+
+  private String buildLocatorColumns() {
+    return qualifyColumns("locator", getMapping().locator().columns());
   }
 
   /** An update that changed no out-of-line value reads only the values that need a conversion. */
