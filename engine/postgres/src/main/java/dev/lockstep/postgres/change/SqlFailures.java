@@ -15,6 +15,13 @@ public final class SqlFailures {
   /** Connection failures, rollbacks, exhausted resources and operator intervention. */
   private static final Set<String> TRANSIENT_CLASSES = Set.of("08", "40", "53", "57");
 
+  /** The same statement exceeds temp_file_limit again, and a full disk has its own retries. */
+  private static final Set<String> EXCLUDED_STATES = Set.of("53400", SqlState.DISK_FULL);
+
+  /** A lack of disk space or memory, or a message that the server rejects. */
+  private static final Set<String> AMBIGUOUS_STATES =
+      Set.of("53000", SqlState.DISK_FULL, SqlState.OUT_OF_MEMORY, "08P01");
+
   /** Data exceptions, constraint violations, size limits and errors raised by functions. */
   private static final Set<String> ROW_CLASSES = Set.of("22", "23", "2F", "38", "54", "P0");
 
@@ -42,9 +49,20 @@ public final class SqlFailures {
   /** Returns whether the failed operation can succeed when it is repeated. */
   public static boolean isTransient(SQLException failure) {
     String state = getState(failure);
-    return (TRANSIENT_CLASSES.contains(state.substring(0, 2)) && !state.equals(SqlState.DISK_FULL))
+    return (TRANSIENT_CLASSES.contains(state.substring(0, 2)) && !EXCLUDED_STATES.contains(state))
         || isLockFailure(failure)
         || isCatalogConflict(failure);
+  }
+
+  /** Returns whether either other sessions or the statement itself can have caused the failure. */
+  public static boolean isPossiblyDeterministic(SQLException failure) {
+    return AMBIGUOUS_STATES.contains(getState(failure)) && isRaisedByServer(failure);
+  }
+
+  /** Returns false for the engine's own errors, such as a failed verification. */
+  public static boolean isRaisedByServer(Throwable failure) {
+    return failure instanceof PSQLException
+        || (failure.getCause() != null && isRaisedByServer(failure.getCause()));
   }
 
   public static boolean isLockFailure(SQLException failure) {

@@ -6,6 +6,7 @@ import dev.lockstep.postgres.change.BuildProgress.Failure;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,21 @@ public final class BuildFailures {
   private static final long MAX_BACKOFF_MILLIS = 500;
   private static final int MAX_MESSAGE_LENGTH = 2_000;
 
+  /** With a delay that doubles from one second, a shortage can last for 8.5 minutes. */
+  private static final int MAX_AMBIGUOUS_RETRY_COUNT = 9;
+
   private final String logPrefix;
+  private final Duration initialAmbiguousDelay;
   private final AtomicReference<@Nullable Failure> permanentFailure = new AtomicReference<>();
   private volatile @Nullable String retryReason;
 
   public BuildFailures(Intent intent) {
-    this.logPrefix = "change=" + intent.changeId() + " shard=" + intent.shardId();
+    this("change=" + intent.changeId() + " shard=" + intent.shardId(), Duration.ofSeconds(1));
+  }
+
+  BuildFailures(String logPrefix, Duration initialAmbiguousDelay) {
+    this.logPrefix = logPrefix;
+    this.initialAmbiguousDelay = initialAmbiguousDelay;
   }
 
   /** Returns {@code failure} with the partition's name, unless it is transient. */
@@ -57,9 +67,11 @@ public final class BuildFailures {
 
   /**
    * Repeats {@code work} until it returns, fails permanently or is interrupted. Work that finds the
-   * change past its BUILDING stage has become unnecessary and also ends.
+   * change past its BUILDING stage has become unnecessary and also ends. A failure that {@linkplain
+   * SqlFailures#isPossiblyDeterministic can be deterministic} becomes permanent if it recurs.
    */
   public void runWithRetries(ResumableWork work) {
+    int ambiguousRetryCount = 0;
     try {
       for (long backoffMillis = MIN_BACKOFF_MILLIS;
           ;
@@ -72,13 +84,19 @@ public final class BuildFailures {
               || failure instanceof Checkpoints.UnexpectedStageException) {
             return;
           }
-          if (!SqlFailures.isTransient(failure)) {
+          boolean isAmbiguous = SqlFailures.isPossiblyDeterministic(failure);
+          if (isAmbiguous
+              ? ambiguousRetryCount == MAX_AMBIGUOUS_RETRY_COUNT
+              : !SqlFailures.isTransient(failure)) {
             recordPermanentFailure(failure);
             return;
           }
           retryReason = "a retry after: " + SqlFailures.describeFailure(failure);
           LOG.info("{}: retrying after {}", logPrefix, SqlFailures.describeFailure(failure));
-          Thread.sleep(backoffMillis);
+          Thread.sleep(
+              isAmbiguous
+                  ? initialAmbiguousDelay.multipliedBy(1L << ambiguousRetryCount++)
+                  : Duration.ofMillis(backoffMillis));
           retryReason = null;
         }
       }

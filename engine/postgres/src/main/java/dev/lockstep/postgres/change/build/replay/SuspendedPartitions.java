@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
-import org.postgresql.util.PSQLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +44,7 @@ public final class SuspendedPartitions {
     String name = partition.name();
     if (!scanner.plan().waitsOnInvalidRow()
         || !SqlFailures.isRowRejection(failure)
-        || !isRaisedByServer(failure)) {
+        || !SqlFailures.isRaisedByServer(failure)) {
       return false;
     }
     InvalidRow row =
@@ -82,12 +81,6 @@ public final class SuspendedPartitions {
   public void stopScans(Predicate<String> filter) {
     List<String> names = threads.keySet().stream().filter(filter).toList();
     ParallelTasks.stopThreads(names.stream().map(threads::remove).toList());
-  }
-
-  /** The engine's own errors, such as a failed verification, mean that the copy is unusable. */
-  private static boolean isRaisedByServer(Throwable failure) {
-    return failure instanceof PSQLException
-        || (failure.getCause() != null && isRaisedByServer(failure.getCause()));
   }
 
   private void awaitCorrection(String name, InconvertibleEntries entries) {
