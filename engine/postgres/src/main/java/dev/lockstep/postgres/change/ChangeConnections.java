@@ -2,6 +2,7 @@ package dev.lockstep.postgres.change;
 
 import static dev.lockstep.core.Sql.quoteLiteral;
 
+import dev.lockstep.postgres.AgentSessionSettings;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
@@ -62,9 +63,7 @@ public final class ChangeConnections implements AutoCloseable {
       """
       SELECT set_config(name, value, false) FROM (VALUES
         ('client_connection_check_interval', '100ms'),
-        ('default_transaction_isolation', 'read committed'), ('synchronous_commit', 'off'),
-        ('statement_timeout', '0'), ('lock_timeout', '0'),
-        ('idle_in_transaction_session_timeout', '0'), ('client_min_messages', 'warning'),
+        ('synchronous_commit', 'off'), ('client_min_messages', 'warning'),
         ('check_function_bodies', 'off'), ('row_security', 'off'), ('jit', 'off'),
         ('work_mem', '32MB'), ('deadlock_timeout', '20ms'),
         ('wal_compression', (SELECT CASE WHEN 'zstd' = ANY (enumvals) THEN 'zstd' ELSE setting END
@@ -82,7 +81,8 @@ public final class ChangeConnections implements AutoCloseable {
   public ChangeConnections(ConnectionSource source, TableLayout layout, SessionSettings settings) {
     this.source = source;
     this.setupScript =
-        SESSION_SETUP
+        AgentSessionSettings.RESET_SCRIPT
+            + SESSION_SETUP
             + "SET application_name = "
             + quoteLiteral(layout.workNamespace())
             + ";"

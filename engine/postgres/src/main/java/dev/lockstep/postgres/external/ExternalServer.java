@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.postgres.AgentSessionSettings;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.server.PostgresLogin;
@@ -166,7 +167,7 @@ public record ExternalServer(
 
   /**
    * Returns the agent's login at the only candidate that accepts writes. Its sessions search no
-   * schema in which a client could overload a name.
+   * schema in which a client could overload a name, and have {@link AgentSessionSettings}.
    */
   public PostgresLogin findPrimary() throws SQLException {
     List<PostgresLogin> primaries = new ArrayList<>();
@@ -180,7 +181,10 @@ public record ExternalServer(
         } else {
           primaries.add(
               candidate.withConnectScript(
-                  "SET search_path = " + ClientSearchPath.CATALOG_PATH + ";"));
+                  "SET search_path = "
+                      + ClientSearchPath.CATALOG_PATH
+                      + ";"
+                      + AgentSessionSettings.RESET_SCRIPT));
         }
       } catch (SQLException failure) {
         refusals.add(candidate + ": " + failure.getMessage());
