@@ -31,10 +31,15 @@ final class StandbyComparison {
     static final Result NONE = new Result(0, 0, List.of(), List.of());
   }
 
-  /** How long a standby may be unreachable, behind, or cancelling a scan in favor of its replay. */
+  /** How long a standby may be unreachable, or behind without replaying. */
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  private static final Duration REPLAY_POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** One scan of a large partition can exceed {@link #STANDBY_TIMEOUT}. */
+  private static final int MIN_SCAN_COUNT = 3;
 
   /** A row that is inserted and deleted between two scans of the primary is no difference. */
   private static final int CONFIRMATION_COUNT = 3;
@@ -77,6 +82,7 @@ final class StandbyComparison {
     Queue<String> pending = new ArrayDeque<>(primaryContents.keySet());
     boolean matches = true;
     long progressNanos = System.nanoTime();
+    int conflictCount = 0;
     while (true) {
       try (Connection standby = cluster.getReplicaEndpoint(nodeName, shardId).openConnection()) {
         awaitReplay(standby);
@@ -84,6 +90,7 @@ final class StandbyComparison {
           matches &= comparePartition(subject, standby, pending.element());
           pending.remove();
           progressNanos = System.nanoTime();
+          conflictCount = 0;
         }
         return matches;
       } catch (SQLException failure) {
@@ -95,7 +102,9 @@ final class StandbyComparison {
           problems.add(message);
           return false;
         }
-        if (System.nanoTime() - progressNanos > STANDBY_TIMEOUT.toNanos()
+        boolean isEarlyConflict =
+            SqlFailures.getState(failure).startsWith("40") && ++conflictCount < MIN_SCAN_COUNT;
+        if ((!isEarlyConflict && System.nanoTime() - progressNanos > STANDBY_TIMEOUT.toNanos())
             || cluster.probeNode(nodeName).isEmpty()) {
           unreadStandbys.add(message);
           return false;
@@ -107,10 +116,9 @@ final class StandbyComparison {
 
   private boolean comparePartition(String subject, Connection standby, String partition)
       throws SQLException, InterruptedException {
-    PageChecksums.checkRelation(standby, partition);
     Contents expected = primaryContents.get(partition);
     for (int scanCount = 1; ; scanCount++) {
-      Contents actual = TableInspector.readContents(standby, partition);
+      Contents actual = scanStandby(standby, partition, scanCount == 1);
       if (actual.equals(expected)) {
         return true;
       }
@@ -124,23 +132,53 @@ final class StandbyComparison {
             "%s has %s in %s; the primary has %s".formatted(subject, actual, partition, expected));
         return false;
       }
-      awaitReplay(standby);
     }
   }
 
-  /** Waits until {@code standby} has replayed the primary's current position. */
+  /**
+   * Scans while the primary holds an older snapshot. The primary then prunes no row version that
+   * the scan can see, in any table; the replay of that pruning would cancel the scan.
+   */
+  private Contents scanStandby(Connection standby, String partition, boolean checksPages)
+      throws SQLException, InterruptedException {
+    Jdbc.execute(primary, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT");
+    try {
+      awaitReplay(standby);
+      if (checksPages) {
+        PageChecksums.checkRelation(standby, partition);
+      }
+      return TableInspector.readContents(standby, partition);
+    } finally {
+      Jdbc.execute(primary, "ROLLBACK");
+    }
+  }
+
+  /**
+   * Waits until {@code standby} has replayed the primary's current position, or stops replaying.
+   */
   private void awaitReplay(Connection standby) throws SQLException, InterruptedException {
     String position =
         Jdbc.queryOne(primary, "SELECT pg_current_wal_lsn()", row -> row.getString(1));
-    String query = "SELECT pg_is_in_recovery() AND pg_last_wal_replay_lsn() >= ?::pg_lsn";
-    if (!Polling.waitUntil(
-        STANDBY_TIMEOUT,
-        POLL_INTERVAL,
-        () -> Jdbc.queryOne(standby, query, row -> row.getBoolean(1), position))) {
-      throw new SQLException(
-          "it did not replay WAL position %s within %d s"
-              .formatted(position, STANDBY_TIMEOUT.toSeconds()),
-          SqlState.CANNOT_CONNECT_NOW);
+    long lagBytes = readLagBytes(standby, position);
+    while (!Polling.waitUntil(
+        STANDBY_TIMEOUT, REPLAY_POLL_INTERVAL, () -> readLagBytes(standby, position) <= 0)) {
+      long previousLagBytes = lagBytes;
+      lagBytes = readLagBytes(standby, position);
+      if (lagBytes >= previousLagBytes) {
+        throw new SQLException(
+            "it did not replay WAL position %s, and made no progress for %d s"
+                .formatted(position, STANDBY_TIMEOUT.toSeconds()),
+            SqlState.CANNOT_CONNECT_NOW);
+      }
     }
+  }
+
+  /** Returns a positive constant if {@code standby} has been promoted. */
+  private static long readLagBytes(Connection standby, String position) throws SQLException {
+    return Jdbc.queryOne(
+        standby,
+        "SELECT CASE WHEN pg_is_in_recovery() THEN ?::pg_lsn - pg_last_wal_replay_lsn() ELSE 1 END",
+        row -> row.getLong(1),
+        position);
   }
 }

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.table;
 
-import dev.lockstep.common.Polling;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
@@ -29,6 +28,8 @@ public final class TableInspector {
       UNION SELECT 'the marker of change ' || change_id FROM lockstep.change_state
         WHERE marked AND (record -> 'intent' ->> 'tableId')::bigint = ?
       """;
+
+  private static final Duration CLEANUP_POLL_INTERVAL = Duration.ofMillis(250);
 
   private TableInspector() {}
 
@@ -68,32 +69,19 @@ public final class TableInspector {
   }
 
   /**
-   * Waits until the table has no orphaned objects. Returns false once no relation has been dropped
-   * for {@code progressTimeout}.
+   * Waits until the table has no orphaned objects. Returns false once the cleanup has made no
+   * {@linkplain CleanupProgress progress} for {@code progressTimeout}.
    */
   public static boolean awaitCleanup(
       Connection connection, long tableId, TableDdl table, Duration progressTimeout)
       throws SQLException, InterruptedException {
-    long previousCount;
-    do {
-      previousCount = countOrphanedRelations(connection, tableId);
-      if (Polling.waitUntil(
-          progressTimeout,
-          Duration.ofMillis(250),
-          () -> findOrphanedObjects(connection, tableId, table).isEmpty())) {
-        return true;
+    CleanupProgress progress = new CleanupProgress(connection, tableId);
+    while (!findOrphanedObjects(connection, tableId, table).isEmpty()) {
+      if (progress.measureStall().compareTo(progressTimeout) > 0) {
+        return false;
       }
-    } while (countOrphanedRelations(connection, tableId) < previousCount);
-    return false;
-  }
-
-  private static long countOrphanedRelations(Connection connection, long tableId)
-      throws SQLException {
-    return Jdbc.queryOne(
-        connection,
-        "SELECT count(*) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE"
-            + " starts_with(nspname, ?)",
-        row -> row.getLong(1),
-        Namespaces.getLive(tableId) + "_");
+      Thread.sleep(CLEANUP_POLL_INTERVAL);
+    }
+    return true;
   }
 }

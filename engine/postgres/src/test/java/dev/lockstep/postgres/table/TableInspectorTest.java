@@ -7,7 +7,9 @@ import dev.lockstep.postgres.server.TemporaryPostgres;
 import dev.lockstep.postgres.state.StateStore;
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -15,6 +17,42 @@ class TableInspectorTest {
   @RegisterExtension static final TemporaryPostgres SERVER = new TemporaryPostgres();
 
   private static final TableDdl TABLE = TableDdl.ofManagedTable(1, "t");
+
+  @Test
+  void awaitsALongStatementOfACleanupButNotItsRetries() throws Exception {
+    TableDdl table = TableDdl.ofManagedTable(2, "u");
+    try (StateStore store = new StateStore(SERVER.getAgentLogin());
+        Connection connection = SERVER.getAgentLogin().openConnection();
+        Connection cleanupConnection =
+            SERVER.getAgentLogin().openConnection(Map.of("ApplicationName", "lockstep_t2_w2"))) {
+      store.runTransaction(
+          transaction ->
+              Jdbc.execute(
+                  transaction,
+                  "CREATE SCHEMA lockstep_t2_w2; INSERT INTO lockstep.managed_table VALUES (2, 'u',"
+                      + " 2)"));
+      AtomicBoolean isRetrying = new AtomicBoolean(true);
+      FutureTask<Boolean> cleanup =
+          new FutureTask<>(
+              () -> {
+                while (isRetrying.get()) {
+                  Jdbc.execute(cleanupConnection, "SELECT pg_sleep(0.3)");
+                }
+                Jdbc.execute(
+                    cleanupConnection,
+                    "DO 'BEGIN DROP SCHEMA lockstep_t2_w2; PERFORM pg_sleep(5); END'");
+                return true;
+              });
+      Jdbc.execute(cleanupConnection, "SET synchronous_commit = off");
+      Thread.startVirtualThread(cleanup);
+      assertThat(TableInspector.awaitCleanup(connection, 2, table, Duration.ofSeconds(1)))
+          .isFalse();
+
+      isRetrying.set(false);
+      assertThat(TableInspector.awaitCleanup(connection, 2, table, Duration.ofSeconds(3))).isTrue();
+      cleanup.get();
+    }
+  }
 
   @Test
   void awaitsACleanupOnlyWhileItDropsRelations() throws Exception {

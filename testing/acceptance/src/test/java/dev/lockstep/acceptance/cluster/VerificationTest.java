@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,8 @@ class VerificationTest {
       replicated.awaitReplicasCaughtUp(Duration.ofMinutes(1));
       assertThat(replicated.runCli("verify").stdout()).contains("OK", "2 standbys match");
 
+      verifyBesidePruning(replicated);
+
       var shard = connection.metadata().query(new Query.GetTopology()).getShard(0);
       String standby =
           shard.replicas().stream()
@@ -136,6 +139,38 @@ class VerificationTest {
       var corrupt = replicated.runCli("verify");
       assertThat(corrupt.exitCode()).isEqualTo(1);
       assertThat(corrupt.stdout()).contains("FAILED", "invalid page");
+    }
+  }
+
+  /** Scans for longer than max_standby_streaming_delay while the primary prunes another table. */
+  private static void verifyBesidePruning(TestCluster replicated) throws Exception {
+    try (var client = replicated.connectToGateway();
+        var writer = replicated.connectToShard(0)) {
+      Jdbc.execute(
+          client,
+          """
+          CREATE TABLE counter AS SELECT 0 AS hit_count;
+          CREATE TABLE wide (id int PRIMARY KEY, payload text) PARTITION BY RANGE (id);
+          CREATE TABLE wide_0 PARTITION OF wide FOR VALUES FROM (0) TO (1000)
+          """);
+      Jdbc.execute(client, "INSERT INTO wide VALUES (0, repeat('abcdefgh', 125000))");
+      String partition =
+          Jdbc.queryOne(
+              writer,
+              "SELECT oid::regclass FROM pg_class WHERE relname = 'wide_0'",
+              row -> row.getString(1));
+      Jdbc.execute(
+          writer,
+          "INSERT INTO %1$s SELECT i, payload FROM %1$s, generate_series(1, 600) i"
+              .formatted(partition));
+      var verification = new FutureTask<>(() -> replicated.runCli("verify", "wide"));
+      Thread.startVirtualThread(verification);
+      while (!verification.isDone()) {
+        Jdbc.execute(writer, "UPDATE public.counter SET hit_count = hit_count + 1");
+      }
+      assertThat(verification.get().stdout()).contains("OK", "2 standbys match");
+      Jdbc.execute(client, "DROP TABLE counter");
+      Jdbc.execute(client, "DROP TABLE wide");
     }
   }
 

@@ -46,6 +46,7 @@ public final class ChangeCleanup {
       WHERE inhparent = ?::regclass AND total_bytes >= ? ORDER BY inhrelid
       """;
 
+  private static final long PAUSE_STEP_MILLIS = 1_000;
   private static final long LARGE_PARTITION_BYTES = 16L << 20;
   private static final long DROP_BYTES_PER_SECOND = 1L << 30;
 
@@ -178,7 +179,7 @@ public final class ChangeCleanup {
             connection ->
                 Jdbc.queryList(connection, QUERY_TABLES, row -> row.getString(1), namespace))) {
       for (LargePartition partition : listDroppablePartitions(table)) {
-        Thread.sleep(Duration.ofNanos(followsMoves ? pauseNanos : 0));
+        pauseCleanup(Duration.ofNanos(followsMoves ? pauseNanos : 0));
         long startNanos = System.nanoTime();
         connections.runInTransaction(
             Durability.LOCAL,
@@ -188,8 +189,18 @@ public final class ChangeCleanup {
                     List.of(WriterLocks.SET_LONG_LOCK_TIMEOUT, "DROP TABLE " + partition.table())));
         pauseNanos =
             Math.min((System.nanoTime() - startNanos) * PAUSE_TO_DROP_RATIO, MAX_PAUSE.toNanos());
-        Thread.sleep(Duration.ofSeconds(partition.totalBytes()).dividedBy(DROP_BYTES_PER_SECOND));
+        pauseCleanup(Duration.ofSeconds(partition.totalBytes()).dividedBy(DROP_BYTES_PER_SECOND));
       }
+    }
+  }
+
+  /** Sleeps in distinct statements, which `verify` sees as progress. Each holds a snapshot. */
+  private void pauseCleanup(Duration pause) throws SQLException, InterruptedException {
+    for (long millis = pause.toMillis(); millis > 0; millis -= PAUSE_STEP_MILLIS) {
+      String statement =
+          "SELECT pg_catalog.pg_sleep(least(%d, %d) / 1000.0)".formatted(millis, PAUSE_STEP_MILLIS);
+      connections.callWithConnection(
+          connection -> Jdbc.queryList(connection, statement, _ -> true));
     }
   }
 
