@@ -2,6 +2,7 @@ package dev.lockstep.gateway;
 
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.ChangeWaiters;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ShardClient;
 import dev.lockstep.gateway.frontend.ClientServer;
@@ -22,6 +23,8 @@ import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.wire.SocketListener;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A gateway process. It stores nothing: all state is in the metadata and on the shards. */
 public final class GatewayNode implements AutoCloseable {
@@ -48,8 +51,13 @@ public final class GatewayNode implements AutoCloseable {
             new TypeOids(),
             new ColumnOrigins(shards),
             new MigrationWrites(),
+            ConcurrentHashMap.newKeySet(),
             new RequestMetrics(context.metrics()),
             new MemoryBudget(Runtime.getRuntime().maxMemory() / 3));
+    context
+        .rpcServer()
+        .register(
+            ChangeWaiters.GET, _ -> new ChangeWaiters(List.copyOf(services.changeWaiterIds())));
     ClientServer clients = new ClientServer(services, context.credentials());
     Metrics.registerGauge(
         context.metrics(),

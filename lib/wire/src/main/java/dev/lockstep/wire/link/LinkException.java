@@ -1,7 +1,9 @@
 package dev.lockstep.wire.link;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PayloadReader;
+import dev.lockstep.wire.PostgresException;
 
 /** A request to a shard that failed for a reason other than an SQL error. */
 public final class LinkException extends RuntimeException {
@@ -20,6 +22,10 @@ public final class LinkException extends RuntimeException {
     /** A connection failed. A request that commits may have taken effect. */
     OUTCOME_UNKNOWN
   }
+
+  /** Is a message and not a kind, because an older gateway rejects an unknown kind. */
+  private static final String YIELDED_TO_CHANGE =
+      "the statement waited for a lock of a migration whose change waited for its snapshot";
 
   private final Kind kind;
   private final long lastContactNanos;
@@ -40,6 +46,25 @@ public final class LinkException extends RuntimeException {
    */
   public long getLastContactNanos() {
     return lastContactNanos;
+  }
+
+  /** Returns the failure of a lock wait that was cancelled to release its snapshot. */
+  public static LinkException createYieldToChange() {
+    return new LinkException(Kind.ABORTED, YIELDED_TO_CHANGE);
+  }
+
+  /** Returns whether this is {@link #createYieldToChange}, which recurs until the change ends. */
+  public boolean hasYieldedToChange() {
+    return YIELDED_TO_CHANGE.equals(getMessage());
+  }
+
+  /** Returns whether {@code error} is the SQL error for {@link #createYieldToChange}. */
+  public static boolean isYieldToChange(PostgresException error) {
+    return YIELDED_TO_CHANGE.equals(error.getMessage());
+  }
+
+  public PostgresException toSerializationFailure() {
+    return new PostgresException(SqlState.SERIALIZATION_FAILURE, String.valueOf(getMessage()));
   }
 
   public Kind getKind() {

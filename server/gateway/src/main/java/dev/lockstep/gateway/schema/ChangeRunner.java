@@ -30,6 +30,7 @@ record ChangeRunner(Session session) {
 
   void runChange(String changeId, List<Statement> statements) {
     ChangeStatus status;
+    session.getServices().changeWaiterIds().add(session.getClientId());
     try {
       status =
           submitAndWait(
@@ -43,6 +44,8 @@ record ChangeRunner(Session session) {
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw createUnknownOutcome(changeId, "the gateway is stopping");
+    } finally {
+      session.getServices().changeWaiterIds().remove(session.getClientId());
     }
     switch (status.state()) {
       case COMMITTED -> tryRefreshCatalog();

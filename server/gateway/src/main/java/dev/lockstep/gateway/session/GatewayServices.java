@@ -6,6 +6,7 @@ import dev.lockstep.client.ShardClient;
 import dev.lockstep.gateway.query.CrossShardExecutor;
 import dev.lockstep.gateway.routing.ShardDirectory;
 import dev.lockstep.gateway.routing.StatementCache;
+import java.util.Set;
 
 /** The thread-safe services that all client sessions of a gateway share. */
 public record GatewayServices(
@@ -22,5 +23,6 @@ public record GatewayServices(
     TypeOids typeOids,
     ColumnOrigins columnOrigins,
     MigrationWrites migrationWrites,
+    Set<Long> changeWaiterIds,
     RequestMetrics metrics,
     MemoryBudget memory) {}

@@ -332,8 +332,17 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
         if (!current.getParticipants().undoAttempt(failure)) {
           throw failure;
         }
-        backoff = backoff == null ? new Backoff(startNanos, failure) : backoff;
+        backoff =
+            backoff == null || failure.hasYieldedToChange()
+                ? new Backoff(startNanos, failure)
+                : backoff;
         awaitRetry(backoff, failure, router.getCatalog().version());
+      } catch (PostgresException error) {
+        if (!LinkException.isYieldToChange(error)
+            || !current.getParticipants().undoAttempt(LinkException.createYieldToChange())) {
+          throw error;
+        }
+        cancellation.checkNotRequested();
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.lockstep.shard.data;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.client.ChangeWaiters;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.postgres.Jdbc;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,9 @@ final class DeadlockDetector implements AutoCloseable {
           "GetChangeWaits", WaitsRequest.class, WaitGraph.class, Set.of(NodeRole.SHARD));
   private static final Duration SCAN_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A silent gateway delays the detection of every deadlock by twice this time. */
+  private static final Duration GATEWAY_TIMEOUT = Duration.ofMillis(500);
 
   /** Above deadlock_timeout, so that PostgreSQL breaks a local deadlock first. */
   static final Duration MIN_REQUEST_AGE = Duration.ofMillis(1500);
@@ -90,22 +95,26 @@ final class DeadlockDetector implements AutoCloseable {
   }
 
   private void breakDeadlocks() throws SQLException {
-    Map<WaitGraph.Edge, GatedSession> localWaits = readLocalWaits();
-    List<WaitGraph.Edge> localEdges = listLocalEdges(localWaits);
+    Map<WaitGraph.Edge, GatedSession> directWaits = readLocalWaits();
     dropWaits.setVictims(List.of());
-    if (localEdges.isEmpty()) {
+    if (listLocalEdges(directWaits).isEmpty()) {
       return;
     }
+    Set<Long> changeWaiterIds = collectChangeWaiters();
+    Map<WaitGraph.Edge, GatedSession> localWaits = new HashMap<>();
+    directWaits.forEach(
+        (edge, session) -> localWaits.put(edge.resolveBlocker(changeWaiterIds), session));
     List<RpcMethod<WaitsRequest, WaitGraph>> methods =
         localWaits.keySet().stream().anyMatch(edge -> edge.blockerId() == WaitGraph.MIGRATION_ID)
             ? List.of(GET_LOCK_WAITS, GET_CHANGE_WAITS)
             : List.of(GET_LOCK_WAITS);
-    WaitGraph graph = collectWaits(methods);
-    if (localEdges.stream().noneMatch(graph::isVictim)) {
+    WaitGraph graph = collectWaits(methods).resolveBlockers(changeWaiterIds);
+    if (listLocalEdges(localWaits).stream().noneMatch(graph::isVictim)) {
       return;
     }
     // Nodes answer at different times. Edges that two rounds report existed simultaneously.
-    WaitGraph confirmed = graph.intersectWith(collectWaits(methods));
+    WaitGraph confirmed =
+        graph.intersectWith(collectWaits(methods).resolveBlockers(collectChangeWaiters()));
     dropWaits.setVictims(dropWaits.listEdges().stream().filter(confirmed::isVictim).toList());
     localWaits.forEach(
         (edge, session) -> {
@@ -122,6 +131,24 @@ final class DeadlockDetector implements AutoCloseable {
 
   private List<WaitGraph.Edge> listLocalEdges(Map<WaitGraph.Edge, GatedSession> localWaits) {
     return Stream.concat(localWaits.keySet().stream(), dropWaits.listEdges().stream()).toList();
+  }
+
+  /**
+   * Returns the ids of the clients that wait for a change. Omits the gateways that do not answer.
+   */
+  private Set<Long> collectChangeWaiters() {
+    List<CompletableFuture<ChangeWaiters>> calls =
+        node.cluster().getNodes(NodeRole.GATEWAY).stream()
+            .map(
+                gateway ->
+                    node.rpcClient()
+                        .callAsync(
+                            gateway.name(), ChangeWaiters.GET, node.node().name(), GATEWAY_TIMEOUT)
+                        .exceptionally(_ -> new ChangeWaiters(List.of())))
+            .toList();
+    return calls.stream()
+        .flatMap(call -> call.join().clientIds().stream())
+        .collect(Collectors.toSet());
   }
 
   /** Omits the nodes that do not answer. */

@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 /** Which clients wait for the locks of which others. */
 record WaitGraph(List<Edge> edges) {
   /**
-   * Stands for the running changes, which wait for clients' snapshots, and for the prepared
-   * transactions that wait for those changes. It is never a victim.
+   * Stands for the running changes, which wait for clients' snapshots, and for the clients and
+   * prepared transactions that wait for those changes. It is never a victim.
    */
   static final long MIGRATION_ID = Long.MIN_VALUE;
 
@@ -21,7 +21,19 @@ record WaitGraph(List<Edge> edges) {
   static final long DROP_REQUEST = Long.MIN_VALUE;
 
   /** {@code requestStartNanos} distinguishes the requests of one waiter on one node. */
-  record Edge(long waiterId, long requestStartNanos, long blockerId) {}
+  record Edge(long waiterId, long requestStartNanos, long blockerId) {
+    /** A wait for a client that waits for a change is a wait for that change. */
+    Edge resolveBlocker(Set<Long> changeWaiterIds) {
+      return changeWaiterIds.contains(blockerId)
+          ? new Edge(waiterId, requestStartNanos, MIGRATION_ID)
+          : this;
+    }
+  }
+
+  /** Applies {@link Edge#resolveBlocker} to each edge. */
+  WaitGraph resolveBlockers(Set<Long> changeWaiterIds) {
+    return new WaitGraph(edges.stream().map(edge -> edge.resolveBlocker(changeWaiterIds)).toList());
+  }
 
   /** Returns the edges that are also in {@code other}. */
   WaitGraph intersectWith(WaitGraph other) {

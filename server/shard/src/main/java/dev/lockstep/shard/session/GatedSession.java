@@ -176,6 +176,10 @@ public final class GatedSession implements AutoCloseable {
     pinned = true;
   }
 
+  boolean isPinned() {
+    return pinned;
+  }
+
   void unpinConnection() {
     pinned = false;
   }

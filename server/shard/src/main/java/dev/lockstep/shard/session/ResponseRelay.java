@@ -199,9 +199,13 @@ final class ResponseRelay {
     GatedSession.LockWait wait = session.findCancelledWait();
     if (wait == GatedSession.LockWait.MIGRATION_DEADLOCK && repeatable) {
       // The gateway repeats the statement if it is the first of its transaction on this shard.
-      throw new LinkException(
-          LinkException.Kind.ABORTED,
-          "the statement waited for a lock of a migration whose change waited for its snapshot");
+      LinkException failure = LinkException.createYieldToChange();
+      if (!session.isPinned()) {
+        throw failure;
+      }
+      // A link failure would end the session, and with it the client's advisory locks.
+      relayMessage(failure.toSerializationFailure().toMessage(BackendType.ERROR_RESPONSE));
+      return;
     }
     relayMessage(wait == null ? error : wait.createError().toMessage(BackendType.ERROR_RESPONSE));
   }
