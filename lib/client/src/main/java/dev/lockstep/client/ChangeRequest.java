@@ -49,6 +49,11 @@ public record ChangeRequest(
     long characterCount = statements.stream().mapToLong(String::length).sum();
     if (statements.isEmpty()) {
       throw SqlException.createSyntaxError("a change requires at least one statement");
+    } else if (statements.stream().anyMatch(sql -> sql.contains("\0"))) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "a statement contains a NUL character (0x00), which PostgreSQL does not accept",
+          "A file in UTF-16 requires a byte order mark.");
     } else if (characterCount > MAX_CHARACTER_COUNT && !RestoreSetting.isEnabled(settings)) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

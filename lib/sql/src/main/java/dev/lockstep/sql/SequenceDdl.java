@@ -29,12 +29,27 @@ public record SequenceDdl(boolean drops, List<QualifiedName> sequences, TokenRan
   /** Throws 0A000 unless the statement succeeds at any position of a sharded sequence. */
   public void checkSupported() {
     String text = clauses.asList().stream().map(Token::value).collect(Collectors.joining(" "));
-    if (drops ? !text.matches("|restrict") : !WIDENING_CLAUSES.matcher(text).matches()) {
+    if (drops
+        ? !text.matches("|restrict")
+        : !WIDENING_CLAUSES.matcher(text).matches() && findOwningTable().isEmpty()) {
       throw SqlException.createUnsupported(
-          "the sequence of a sharded table supports only ALTER SEQUENCE ... AS bigint, DROP"
-              + " SEQUENCE without CASCADE, and RESTART WITH outside a change",
+          "the sequence of a sharded table supports only ALTER SEQUENCE ... AS bigint or OWNED BY a"
+              + " column, DROP SEQUENCE without CASCADE, and RESTART WITH outside a change",
           "Each shard generates its own subset of values.");
     }
+  }
+
+  /** Returns the table of the clause {@code OWNED BY table.column}, if that is the only clause. */
+  public Optional<QualifiedName> findOwningTable() {
+    int dotIndex = clauses.size() - 2;
+    if (dotIndex < 3
+        || !clauses.matchesWords(0, "owned", "by")
+        || !clauses.get(dotIndex).isSymbol(".")) {
+      return Optional.empty();
+    }
+    TokenCursor cursor = new TokenCursor(clauses.slice(2, dotIndex));
+    QualifiedName table = cursor.readName();
+    return cursor.getRemainder().size() == 0 ? Optional.of(table) : Optional.empty();
   }
 
   public boolean belongsTo(Table table) {

@@ -149,6 +149,22 @@ class ChangePlanningTest {
   }
 
   @Test
+  void estimateCountsRowsOnceThatWereAnalyzedBeforeTheirReport() throws Exception {
+    Connection writer = table.openSession(POSTGRES.getAgentLogin());
+    // A backend reports its statistics only when it is idle.
+    Jdbc.execute(
+        writer,
+        "DO 'BEGIN INSERT INTO p0 SELECT 0, -i, i FROM generate_series(1, 30000) i; COMMIT; ANALYZE"
+            + " t; END'");
+    Jdbc.execute(writer, "SELECT pg_stat_force_next_flush()");
+    assertThat(table.queryNumber("SELECT pg_stat_get_live_tuples('p0'::regclass)"))
+        .isGreaterThan(60_000);
+    ChangePlan plan = table.planChange("CREATE INDEX ON t (v)", Map.of());
+    assertThat(table.getEngine().estimateChange(0, table.getLayout(), plan).rowCount())
+        .isEqualTo(33_000);
+  }
+
+  @Test
   void planDescribesTheResultingSchema() throws Exception {
     TableSchema schema =
         table

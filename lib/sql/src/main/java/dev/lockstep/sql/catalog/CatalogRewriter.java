@@ -43,6 +43,7 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
                 || tokens.containsIndex(
                     index ->
                         RelationArguments.isRelationArgument(tokens, index)
+                            || DatabaseSize.isCall(tokens, index)
                             || tokens.get(index).isWord("pg_partition_tree"))));
   }
 
@@ -173,7 +174,10 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
                 reference.name().name(), remoteRelations, sequences, hasTextBounds, rowEstimate));
       }
     }
-    return new Result(shardId, editor.renderText(), parameters);
+    return new Result(
+        shardId,
+        DatabaseSize.rewriteCalls(editor.renderTokens(), shardId, context).getSource(),
+        parameters);
   }
 
   /**

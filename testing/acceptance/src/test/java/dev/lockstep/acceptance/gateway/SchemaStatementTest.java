@@ -28,8 +28,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import liquibase.command.CommandScope;
+import org.assertj.core.data.Percentage;
+import org.awaitility.core.ConditionTimeoutException;
 import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,6 +46,108 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(180)
 class SchemaStatementTest {
   @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+
+  /** The waiter's snapshot delays the index build, for which the holder of its lock waits. */
+  @ParameterizedTest
+  @CsvSource({"true, pg_advisory_lock", "false, pg_advisory_lock", "false, pg_advisory_xact_lock"})
+  void secondMigratorWaitsForTheIndexOfTheFirst(boolean autoCommit, String lockFunction)
+      throws Exception {
+    String table = lockFunction.substring(3) + "_" + autoCommit;
+    try (Connection holder = GATEWAY.createTable(table);
+        Connection waiter = GATEWAY.openConnection(1);
+        Connection shard = GATEWAY.getCluster().connectToShard(0)) {
+      Jdbc.execute(holder, "INSERT INTO " + table + " SELECT generate_series(0, 2999)");
+      Jdbc.execute(holder, "SELECT pg_advisory_lock(4242)");
+      waiter.setAutoCommit(autoCommit);
+      FutureTask<String> lock =
+          new FutureTask<>(() -> queryText(waiter, "SELECT " + lockFunction + "(4242)"));
+      Thread.startVirtualThread(lock);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  queryText(
+                          shard, "SELECT count(*) FROM pg_locks WHERE objid = 4242 AND NOT granted")
+                      .equals("1"));
+      try (var statement = holder.createStatement()) {
+        statement.setQueryTimeout(60);
+        statement.execute("CREATE INDEX ON " + table + " (amount)");
+      }
+      assertThat(lock).isNotDone();
+      Jdbc.execute(holder, "SELECT pg_advisory_unlock(4242)");
+      lock.get(1, TimeUnit.MINUTES);
+      assertThat(queryText(holder, "SELECT pg_try_advisory_lock(4242)")).isEqualTo("f");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          rewidened | ALTER TABLE @ ALTER amount DROP DEFAULT
+          recopied  | ALTER TABLE @ ALTER amount TYPE bigint
+          """)
+  void movesASequenceToTheColumnThatReplacesItsOwner(String name, String otherStatement)
+      throws Exception {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          connection, GatewayFixture.getTableDdl(name).replace("note text", "number serial"));
+      runMigration(connection, name, "ALTER TABLE @ ADD wide bigint");
+      Jdbc.execute(connection, "INSERT INTO " + name + " (id) VALUES (0), (1000), (2000)");
+      Jdbc.execute(connection, "UPDATE " + name + " SET wide = number");
+
+      runMigration(
+          connection,
+          name,
+          "ALTER SEQUENCE @_number_seq OWNED BY public.@.wide; ALTER SEQUENCE @_number_seq AS"
+              + " bigint; ALTER TABLE @ ALTER wide SET DEFAULT nextval('@_number_seq'); ALTER TABLE"
+              + " @ DROP number; ALTER TABLE @ RENAME wide TO number; "
+              + otherStatement);
+
+      Jdbc.execute(connection, "INSERT INTO " + name + " (id) VALUES (1), (1001), (2001)");
+      assertThat(queryText(connection, "SELECT count(DISTINCT number) FROM " + name))
+          .isEqualTo("6");
+      assertThat(queryText(connection, "SELECT pg_get_serial_sequence('" + name + "', 'number')"))
+          .endsWith("." + name + "_number_seq");
+      assertThat(GATEWAY.getCluster().runCli("verify", name).stdout()).contains("OK");
+      assertSqlState(
+          "0A000",
+          () ->
+              Jdbc.execute(connection, "ALTER SEQUENCE " + name + "_number_seq OWNED BY other.id"));
+    }
+  }
+
+  @Test
+  void databaseSizeIsTheSumOfAllShards() throws Exception {
+    long totalBytes = 0;
+    for (int shardId = 0; shardId < 3; shardId++) {
+      try (Connection shard = GATEWAY.getCluster().connectToShard(shardId)) {
+        totalBytes +=
+            Long.parseLong(queryText(shard, "SELECT pg_database_size(current_database())"));
+      }
+    }
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      for (String query :
+          List.of(
+              "SELECT pg_database_size(current_database())",
+              "SELECT pg_catalog.pg_database_size('lockstep')",
+              "SELECT pg_database_size(d.oid) FROM pg_database d WHERE datname = 'lockstep'")) {
+        assertThat(Jdbc.<Long>queryOne(connection, query, row -> row.getLong("pg_database_size")))
+            .isCloseTo(totalBytes, Percentage.withPercentage(10));
+      }
+    }
+  }
+
+  @Test
+  void alterRefusesAFileWithANulByte(@TempDir Path directory) throws Exception {
+    GATEWAY.createTable("nul").close();
+    Path file =
+        Files.writeString(
+            directory.resolve("ddl.sql"), "ALTER TABLE nul ADD c text DEFAULT 'a\0b'");
+    assertThat(GATEWAY.getCluster().runCli("alter", "-f", file.toString()).stderr())
+        .contains("NUL character");
+  }
 
   @Test
   void runsATransactionBlockAsOneChange() throws Exception {

@@ -29,12 +29,16 @@ public final class ChangeEstimator {
   /** What a change may write to a disk of unknown free space: PostgreSQL's default max_wal_size. */
   private static final long MAX_UNCHECKED_BYTES = 1L << 30;
 
+  /**
+   * The count of live tuples includes rows twice if ANALYZE precedes the report of their insert.
+   */
   private static final String QUERY_SIZES =
       """
       SELECT oid::bigint,
-        coalesce(nullif(pg_stat_get_live_tuples(oid), 0),
-          (pg_relation_size(oid) / 8192
-            * CASE WHEN reltuples > 0 AND relpages > 0 THEN reltuples / relpages ELSE 50 END)::bigint),
+        coalesce(least(nullif(pg_stat_get_live_tuples(oid), 0),
+            CASE WHEN reltuples > 0 AND relpages > 0
+              THEN (pg_relation_size(oid) / 8192 * reltuples::float8 / relpages)::bigint END),
+          pg_relation_size(oid) / 8192 * 50),
         pg_total_relation_size(oid),
         pg_stat_get_tuples_inserted(oid) + pg_stat_get_tuples_updated(oid)
           + pg_stat_get_tuples_deleted(oid)

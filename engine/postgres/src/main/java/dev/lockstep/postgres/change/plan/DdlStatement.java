@@ -36,6 +36,8 @@ public record DdlStatement(
     DROP_INDEX,
     ALTER_INDEX,
     ALTER_SEQUENCE,
+    /** Its targets are the sequence and the table. */
+    SEQUENCE_OWNERSHIP,
     DROP_SEQUENCE,
     TRIGGER_DDL
   }
@@ -138,6 +140,14 @@ public record DdlStatement(
     Optional<SequenceDdl> sequenceDdl = SequenceDdl.parseStatement(tokens);
     if (sequenceDdl.isPresent()) {
       sequenceDdl.get().checkSupported();
+      Optional<QualifiedName> owner = sequenceDdl.get().findOwningTable();
+      if (owner.isPresent()) {
+        return new DdlStatement(
+            Kind.SEQUENCE_OWNERSHIP,
+            text,
+            List.of(sequenceDdl.get().sequences().getFirst(), owner.get()),
+            List.of());
+      }
       return new DdlStatement(
           sequenceDdl.get().drops() ? Kind.DROP_SEQUENCE : Kind.ALTER_SEQUENCE,
           text,
@@ -174,7 +184,9 @@ public record DdlStatement(
     for (QualifiedName target : targets) {
       boolean inNamespace =
           target.isInPublicSchema() || layout.liveNamespace().equals(target.schema());
-      if (!inNamespace || (namesTable && !target.name().equals(layout.tableName()))) {
+      boolean isTable =
+          namesTable || (kind == Kind.SEQUENCE_OWNERSHIP && target.equals(targets.getLast()));
+      if (!inNamespace || (isTable && !target.name().equals(layout.tableName()))) {
         throw SqlFailures.createRefusal(
             "a change applies to one table, \"%s\", but a statement names \"%s\""
                 .formatted(layout.tableName(), target));
