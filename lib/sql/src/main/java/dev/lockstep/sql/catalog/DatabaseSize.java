@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Makes pg_database_size of the current database the sum over all shards. */
+@SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
 final class DatabaseSize {
   private static final String OWN_SIZE_QUERY =
       "SELECT pg_catalog.pg_database_size(pg_catalog.current_database())";
