@@ -116,15 +116,16 @@ final class DeadlockDetector implements AutoCloseable {
     WaitGraph confirmed =
         graph.intersectWith(collectWaits(methods).resolveBlockers(collectChangeWaiters()));
     dropWaits.setVictims(dropWaits.listEdges().stream().filter(confirmed::isVictim).toList());
+    WaitGraph amongClients = confirmed.withoutMigrations();
+    // A second cancel request could reach the repetition of the statement.
+    Set<GatedSession> cancelledSessions = new HashSet<>();
     localWaits.forEach(
         (edge, session) -> {
-          if (confirmed.isVictim(edge)) {
+          if (confirmed.isVictim(edge) && cancelledSessions.add(session)) {
             LOG.info("cancelling a statement to break a deadlock across shards");
             session.cancelLockWait(
                 edge.requestStartNanos(),
-                edge.blockerId() == WaitGraph.MIGRATION_ID
-                    ? LockWait.MIGRATION_DEADLOCK
-                    : LockWait.DEADLOCK);
+                amongClients.isVictim(edge) ? LockWait.DEADLOCK : LockWait.MIGRATION_DEADLOCK);
           }
         });
   }

@@ -35,6 +35,11 @@ record WaitGraph(List<Edge> edges) {
     return new WaitGraph(edges.stream().map(edge -> edge.resolveBlocker(changeWaiterIds)).toList());
   }
 
+  /** Returns the graph whose cycles PostgreSQL would also report as deadlocks. */
+  WaitGraph withoutMigrations() {
+    return new WaitGraph(edges.stream().filter(edge -> edge.blockerId() != MIGRATION_ID).toList());
+  }
+
   /** Returns the edges that are also in {@code other}. */
   WaitGraph intersectWith(WaitGraph other) {
     return new WaitGraph(edges.stream().filter(Set.copyOf(other.edges)::contains).toList());
