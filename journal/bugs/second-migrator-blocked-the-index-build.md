@@ -9,6 +9,6 @@
   gets an SQL error, which the gateway recognizes. These repetitions also no longer count toward the 30 s of a failover.
   With three waiters one got `40P01`, because its cycle led through another waiter. Every cycle through a migration now causes a repetition.
 - **Rejected:** Cancelling every lock waiter that delays a build. It needs no RPC, but fails transactions that are on no cycle.
-- **Cost:** Each partition's build on that shard can wait about 2 s: 43 s for 20 small partitions. A waiter that has used the shard earlier in its transaction gets `40001`.
+- **Cost:** Each partition's build on that shard waits for seconds: 20 small partitions took 110 s beside six waiters, on a shared machine. A waiter that has used the shard earlier in its transaction gets `40001`.
   A repeated statement takes again any session-level lock that it took before its wait.
 - **Test:** `SchemaStatementTest.secondMigratorWaitsForTheIndexOfTheFirst`.
