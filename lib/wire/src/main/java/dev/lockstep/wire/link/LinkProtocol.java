@@ -112,8 +112,14 @@ public final class LinkProtocol {
   /** Write link: slot index, template, settings. No response. */
   public static final byte DEFINE_TEMPLATE = 'P';
 
-  /** Write link: request id, slot index, row hash, bindings. */
+  /** Write link: request id, slot index, row hash and bindings of a write or a point read. */
   public static final byte WRITE = 'W';
+
+  /**
+   * Like {@link #WRITE}, from a client that was idle before, so that a delay of a few milliseconds
+   * does not reduce its throughput. An agent of release 0.2.0 makes no distinction.
+   */
+  public static final byte DEFERRABLE_REQUEST = 'd';
 
   /** From the agent: request id, then framed backend messages or a framed {@link #FAILURE}. */
   public static final byte WRITE_RESULT = 'r';

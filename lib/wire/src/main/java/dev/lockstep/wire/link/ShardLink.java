@@ -67,18 +67,19 @@ public final class ShardLink implements AutoCloseable {
   }
 
   /**
-   * Commits one write, possibly in one transaction with concurrent writes.
+   * Commits one write or runs one point read, possibly in one transaction with concurrent ones.
    *
    * @param rowHash a hash of the primary key of the existing row that the statement locks, if any
+   * @param deferrable see {@link LinkProtocol#DEFERRABLE_REQUEST}
    * @return the RowDescription and DataRows, if any, and the CommandComplete
    * @throws PostgresException if the statement failed
    * @throws LinkException if the shard did not report the statement's result
    */
-  public List<Message> executeWrite(
-      BoundStatement statement, int rowHash, Map<String, String> settings) {
+  public List<Message> executeInBatch(
+      BoundStatement statement, int rowHash, boolean deferrable, Map<String, String> settings) {
     WriteLink link = writeLink;
     return (link == null || link.isClosed() ? openWriteLink() : link)
-        .executeWrite(statement, rowHash, settings);
+        .executeInBatch(statement, rowHash, deferrable, settings);
   }
 
   private synchronized WriteLink openWriteLink() {

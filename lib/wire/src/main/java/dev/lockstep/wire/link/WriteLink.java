@@ -18,14 +18,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Multiplexes the autocommit writes of all clients over one connection. Both ends keep a
- * direct-mapped cache of templates, so a repeated statement sends only its values. Thread-safe.
+ * Multiplexes the autocommit writes and point reads of all clients over one connection. Both ends
+ * keep a direct-mapped cache of templates, so a repeated statement sends only its values.
+ * Thread-safe.
  */
 final class WriteLink {
   private record Definition(StatementTemplate template, Map<String, String> settings) {}
 
   private static final int BUSY_REQUEST_COUNT = 32;
   private static final long FLUSH_INTERVAL_NANOS = 250_000;
+  private static final long DEFERRED_FLUSH_INTERVAL_NANOS = 2_000_000;
 
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final ShardLink link;
@@ -52,7 +54,8 @@ final class WriteLink {
     return closed;
   }
 
-  List<Message> executeWrite(BoundStatement statement, int rowHash, Map<String, String> settings) {
+  List<Message> executeInBatch(
+      BoundStatement statement, int rowHash, boolean deferrable, Map<String, String> settings) {
     long requestId = lastRequestId.incrementAndGet();
     CompletableFuture<PayloadReader> reply = new CompletableFuture<>();
     pendingReplies.put(requestId, reply);
@@ -73,10 +76,13 @@ final class WriteLink {
             LinkProtocol.encodeSettings(output, definition.settings());
             output.endMessage();
           }
-          output.beginMessage(LinkProtocol.WRITE).writeLong(requestId).writeShort(slotIndex);
+          output
+              .beginMessage(deferrable ? LinkProtocol.DEFERRABLE_REQUEST : LinkProtocol.WRITE)
+              .writeLong(requestId)
+              .writeShort(slotIndex);
           output.writeInt(rowHash).writeBytes(statement.bindings()).endMessage();
         });
-    flushRequests();
+    flushRequests(deferrable ? DEFERRED_FLUSH_INTERVAL_NANOS : FLUSH_INTERVAL_NANOS);
     try {
       return decodeReply(reply.join());
     } catch (CompletionException failure) {
@@ -86,13 +92,13 @@ final class WriteLink {
 
   /**
    * One thread sends the requests of all clients that are runnable. A busy link is flushed at most
-   * once in {@link #FLUSH_INTERVAL_NANOS}, because each packet wakes the agent.
+   * once in {@code intervalNanos}, because each packet wakes the agent.
    */
   @SuppressWarnings("ThreadPriorityCheck") // The yield moves a virtual thread to the queue's tail.
-  private void flushRequests() {
+  private void flushRequests(long intervalNanos) {
     if (flushScheduled.compareAndSet(false, true)) {
       if (pendingReplies.size() >= BUSY_REQUEST_COUNT) {
-        EventLoop.parkUntil(lastFlushNanos + FLUSH_INTERVAL_NANOS);
+        EventLoop.parkUntil(lastFlushNanos + intervalNanos);
       }
       Thread.yield();
       lastFlushNanos = System.nanoTime();

@@ -25,8 +25,8 @@ class BufferedResult implements Result {
     return new BufferedResult(null, List.of(), commandTag);
   }
 
-  /** Decodes the reply to a batched write. */
-  static Result decodeReply(List<Message> messages, SessionOwner owner) {
+  /** Decodes the reply to a batched statement. */
+  static Result decodeReply(List<Message> messages, SessionOwner owner, boolean committed) {
     Message rowDescription = null;
     List<Message> rows = new ArrayList<>();
     for (Message message : messages) {
@@ -40,7 +40,7 @@ class BufferedResult implements Result {
     return new BufferedResult(rowDescription, rows, messages.getLast().openPayload().readString()) {
       @Override
       public boolean isCommitted() {
-        return true;
+        return committed;
       }
     };
   }
@@ -52,12 +52,14 @@ class BufferedResult implements Result {
 
   @Override
   public @Nullable String readRows(int rowLimit, Consumer<Message> consumer) {
-    for (int rowCount = 1; rows.hasNext(); rowCount++) {
+    int rowCount = 0;
+    while (rows.hasNext()) {
       consumer.accept(rows.next());
-      if (rowCount == rowLimit) {
+      if (++rowCount == rowLimit) {
         return null;
       }
     }
-    return commandTag;
+    // PostgreSQL counts only the rows of a SELECT's last fetch.
+    return commandTag.startsWith("SELECT ") ? "SELECT " + rowCount : commandTag;
   }
 }

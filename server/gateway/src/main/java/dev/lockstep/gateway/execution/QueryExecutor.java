@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 final class QueryExecutor {
   private static final int MAX_BATCHED_WRITE_BYTES = 32 << 10;
 
+  /** A client that has not waited for a batch for this long is not limited by their latency. */
+  private static final long DEFERRABLE_IDLE_NANOS = 6_000_000;
+
   /** Shards execute the start of a pipeline while the gateway routes its remainder. */
   private static final int PIPELINE_FLUSH_BYTES = 8 << 10;
 
@@ -55,6 +58,7 @@ final class QueryExecutor {
   private final RoutineStateGuard routineGuard;
   private int deferredBytes;
   private int lastDeferredShardId;
+  private long lastBatchEndNanos = System.nanoTime();
 
   /** Whether a shard has refused a write of the current statement as an autocommit read. */
   private boolean writeDetected;
@@ -379,10 +383,15 @@ final class QueryExecutor {
     if (batchSettings != null
         && query.batchKey() != null
         && statement.getByteCount() <= MAX_BATCHED_WRITE_BYTES) {
-      int rowHash = query.batchKey().computeHash(execution.parameters());
-      return new BatchedWrite(
-              session, statement, new ContendedRows.RowKey(shardId, rowHash), batchSettings)
-          .executeWrite(() -> executeInSession(execution, query, shardId, statement));
+      var row =
+          new ContendedRows.RowKey(shardId, query.batchKey().computeHash(execution.parameters()));
+      boolean deferrable = System.nanoTime() - lastBatchEndNanos > DEFERRABLE_IDLE_NANOS;
+      try {
+        return new BatchedStatement(session, statement, row, deferrable, batchSettings)
+            .execute(() -> executeInSession(execution, query, shardId, statement));
+      } finally {
+        lastBatchEndNanos = System.nanoTime();
+      }
     } else if (execution.pipelined()
         && !traits.returnsRows()
         && !traits.callsUnknownFunction()
@@ -435,7 +444,8 @@ final class QueryExecutor {
       Execution execution, PlannedQuery query, int shardId) {
     // A batched write commits before its result columns can be compared with the client's.
     boolean hasKnownColumns =
-        execution.describedCatalogVersion() == Execution.NOT_DESCRIBED
+        query.access() == Access.READ
+            || execution.describedCatalogVersion() == Execution.NOT_DESCRIBED
             || execution.describedCatalogVersion() == query.versions().catalogVersion();
     boolean batchable =
         session.getTransaction().isSingleStatement()

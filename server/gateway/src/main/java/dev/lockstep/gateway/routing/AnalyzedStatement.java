@@ -95,7 +95,10 @@ public final class AnalyzedStatement {
               plan,
               PlannedQuery.getVersions(router.getCatalog(), plan.getTables()),
               access,
-              BatchKey.analyzeWrite(query.tree(), access, plan.getTables()));
+              access == Access.READ
+                  ? BatchKey.analyzeRead(
+                      query.tree(), plan.readsOnlyCatalog() ? List.of() : plan.getTables())
+                  : BatchKey.analyzeWrite(query.tree(), access, plan.getTables()));
       lastPlan = planned;
     }
     return planned;

@@ -20,12 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies the existing row of a write that can share a transaction with other clients' writes.
  * Only a write of bounded cost qualifies: an INSERT of a VALUES list, or an UPDATE, DELETE or
  * upsert of one row by a unique key. Two hashes for one row cost a lock wait, never a wrong result.
+ * A point read can share a transaction with other reads; its key has no operands.
  *
  * @param operands the constants and placeholders that give the key's values
  * @param comparedParameters see {@link SharedTransactionValues#findComparedParameters}
@@ -35,11 +37,14 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
       Set.of(Token.Kind.PARAMETER, Token.Kind.NUMBER, Token.Kind.STRING);
   private static final int HASH_MULTIPLIER = 0x9e3779b1;
   private static final int UUID_BYTES = 16;
+  private static final BatchKey POINT_READ = new BatchKey(List.of(), List.of());
+
+  /** A batch's generic plan locks all partitions of the shard; more cost as much as planning. */
+  private static final int MAX_READ_PARTITIONS = 128;
 
   /** Returns null if the statement needs a transaction of its own. */
   static @Nullable BatchKey analyzeWrite(Node write, Access access, List<Table> tables) {
-    if (access == Access.READ
-        || tables.size() != 1
+    if (tables.size() != 1
         || !write.hasChild(NodeKind.RELATION)
         || write.hasChild(NodeKind.WITH)
         || write.hasChild(NodeKind.FROM)
@@ -63,16 +68,51 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
         sharedValues.addInsertedRow(values);
       } else {
         sharedValues.addUpsert(values);
-        operands = findUniqueKey(table, values).orElse(operands);
+        operands = findUniqueKey(table, values, true).orElse(operands);
       }
     } else {
       sharedValues.addModification(write);
-      operands = findUniqueKey(table, readEqualities(write)).orElse(null);
+      operands = findUniqueKey(table, readEqualities(write), true).orElse(null);
     }
     List<Integer> comparedParameters = sharedValues.findComparedParameters();
     return operands == null || comparedParameters == null
         ? null
         : new BatchKey(operands, comparedParameters);
+  }
+
+  /** Returns null unless {@code read} selects one row by a unique key, and names no function. */
+  static @Nullable BatchKey analyzeRead(Node read, List<Table> tables) {
+    List<Node> sources = read.getClauseItems(NodeKind.FROM);
+    if (!read.hasKind(NodeKind.SELECT)
+        || tables.size() != 1
+        || sources.size() != 1
+        || !sources.getFirst().hasKind(NodeKind.RELATION)
+        || Stream.of(
+                NodeKind.WITH, NodeKind.SUBQUERY, NodeKind.CALL, NodeKind.FIELD, NodeKind.SAMPLE)
+            .anyMatch(read::containsKind)) {
+      return null;
+    }
+    Table table = tables.getFirst();
+    // A qualified name that is no column can be a call on the whole row.
+    return !table.isAdopted()
+            && findUniqueKey(table, readEqualities(read), false).isPresent()
+            && !read.containsNode(
+                node ->
+                    node.hasKind(NodeKind.COLUMN)
+                        && node.getNames().size() > 1
+                        && table.schema().columns().stream()
+                            .noneMatch(column -> column.name().equals(node.getName())))
+            && hasFewPartitionsPerShard(table)
+        ? POINT_READ
+        : null;
+  }
+
+  private static boolean hasFewPartitionsPerShard(Table table) {
+    Map<Integer, Integer> partitionCounts = new HashMap<>();
+    return table.partitions().stream()
+        .allMatch(
+            partition ->
+                partitionCounts.merge(partition.shardId(), 1, Integer::sum) <= MAX_READ_PARTITIONS);
   }
 
   /** Returns whether the execution with {@code parameters} can share a transaction. */
@@ -96,9 +136,9 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
   }
 
   /** Returns the conjuncts of the WHERE clause that have the form {@code column = value}. */
-  private static Map<String, Node> readEqualities(Node write) {
+  private static Map<String, Node> readEqualities(Node statement) {
     Map<String, Node> values = new HashMap<>();
-    for (Node condition : write.getClauseItems(NodeKind.WHERE)) {
+    for (Node condition : statement.getClauseItems(NodeKind.WHERE)) {
       for (Node conjunct : Expressions.splitConjuncts(condition)) {
         if (Expressions.getBinaryOperator(conjunct).equals("=")
             && conjunct.getChild(0).hasKind(NodeKind.COLUMN)
@@ -110,10 +150,15 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
     return values;
   }
 
-  private static Optional<List<Token>> findUniqueKey(Table table, Map<String, Node> values) {
+  private static Optional<List<Token>> findUniqueKey(
+      Table table, Map<String, Node> values, boolean acceptsPartialIndex) {
     return table.schema().indexes().stream()
         .filter(index -> index.definition().startsWith("CREATE UNIQUE"))
         .map(index -> TokenRange.tokenize(index.definition()))
+        .filter(
+            tokens ->
+                acceptsPartialIndex
+                    || tokens.asList().stream().noneMatch(token -> token.isWord("where")))
         .map(
             tokens ->
                 tokens.getGroupContent(

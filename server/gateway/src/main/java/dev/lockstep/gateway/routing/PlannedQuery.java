@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query plan with the properties that all its shard requests share.
  *
- * @param batchKey null unless the query is a write that can be batched
+ * @param batchKey null unless the query is a write or a point read that can be batched
  */
 public record PlannedQuery(
     QueryPlan plan, Versions versions, Access access, @Nullable BatchKey batchKey) {

@@ -122,6 +122,41 @@ class BatchKeyTest {
         .isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | SELECT * FROM t WHERE day = $1 AND id = $2
+          true  | SELECT a.id + 1 FROM t a WHERE a.id = 7 AND a.day = current_date LIMIT 1
+          false | SELECT * FROM t WHERE day = $1
+          false | SELECT * FROM t WHERE day = $1 AND id = $2 OR id = 3
+          false | SELECT * FROM t WHERE day = $1 AND code = $2
+          false | SELECT current_setting($3) FROM t WHERE day = $1 AND id = $2
+          false | SELECT t.row_function FROM t WHERE day = $1 AND id = $2
+          false | SELECT (t).row_function FROM t WHERE day = $1 AND id = $2
+          false | SELECT (SELECT 1 FROM u) FROM t WHERE day = $1 AND id = $2
+          false | SELECT * FROM t, u WHERE day = $1 AND id = $2
+          false | SELECT * FROM t JOIN t b USING (day) WHERE day = $1 AND t.id = $2
+          false | EXPLAIN SELECT * FROM t WHERE day = $1 AND id = $2
+          """)
+  void batchesOnlyAReadOfOneRowWithoutCalls(boolean expected, String sql) {
+    var schema =
+        new TableSchema(
+            List.of(
+                new TableSchema.Column("day", "date", true, null, false),
+                new TableSchema.Column("id", "integer", true, null, false)),
+            List.of(
+                TABLE.schema().indexes().getLast(),
+                new TableSchema.Index(
+                    "t_code",
+                    "CREATE UNIQUE INDEX t_code ON t USING btree (day, code) WHERE (id > 0)")));
+    Table table = new Table(1, TABLE.definition(), 1, schema, List.of(), List.of());
+
+    assertThat(BatchKey.analyzeRead(ParsedQuery.parseQuery(sql).tree(), List.of(table)) != null)
+        .isEqualTo(expected);
+  }
+
   private static BatchKey analyzeWrite(String sql) {
     return BatchKey.analyzeWrite(ParsedQuery.parseQuery(sql).tree(), Access.WRITE, List.of(TABLE));
   }

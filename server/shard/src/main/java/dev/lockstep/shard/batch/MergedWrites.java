@@ -16,23 +16,23 @@ final class MergedWrites {
 
   private final List<Group> groups = new ArrayList<>();
 
-  MergedWrites(List<WriteRequest> writes) {
+  MergedWrites(List<BatchRequest> writes) {
     for (int start = 0; start < writes.size(); start += groups.getLast().writeCount()) {
       groups.add(mergePrefix(writes.subList(start, writes.size())));
     }
   }
 
   /** Makes mergeable writes adjacent. The writes of a batch are concurrent: any order is valid. */
-  static List<WriteRequest> sortByStatement(List<WriteRequest> writes) {
-    Map<@Nullable InsertMerger, List<WriteRequest>> groups = new LinkedHashMap<>();
+  static List<BatchRequest> sortByStatement(List<BatchRequest> writes) {
+    Map<@Nullable InsertMerger, List<BatchRequest>> groups = new LinkedHashMap<>();
     writes.forEach(
         write -> groups.computeIfAbsent(write.merger(), _ -> new ArrayList<>()).add(write));
-    List<WriteRequest> sorted = new ArrayList<>(writes.size());
+    List<BatchRequest> sorted = new ArrayList<>(writes.size());
     groups.values().forEach(sorted::addAll);
     return sorted;
   }
 
-  private static Group mergePrefix(List<WriteRequest> writes) {
+  private static Group mergePrefix(List<BatchRequest> writes) {
     InsertMerger merger = writes.getFirst().merger();
     if (merger != null) {
       int availableCount = 1;
@@ -43,7 +43,7 @@ final class MergedWrites {
       if (writeCount > 1) {
         return new Group(
             merger.mergeWrites(
-                writes.subList(0, writeCount).stream().map(WriteRequest::statement).toList()),
+                writes.subList(0, writeCount).stream().map(BatchRequest::statement).toList()),
             writeCount,
             merger);
       }
@@ -56,7 +56,7 @@ final class MergedWrites {
   }
 
   /** Returns the responses per write, or null if a merged statement's cannot be attributed. */
-  WritePipeline.@Nullable Responses splitResponses(WritePipeline.Responses responses) {
+  StatementPipeline.@Nullable Responses splitResponses(StatementPipeline.Responses responses) {
     List<List<Message>> results = new ArrayList<>();
     int statementCount = responses.results().size();
     for (int index = 0; index < statementCount; index++) {
@@ -73,9 +73,9 @@ final class MergedWrites {
     }
     // Each of the merged writes would have waited for a table lock too.
     return responses.failure() != null
-            && !(responses.failure() instanceof WritePipeline.Failure.TableLocked)
+            && !(responses.failure() instanceof StatementPipeline.Failure.TableLocked)
             && groups.get(statementCount).merger() != null
         ? null
-        : new WritePipeline.Responses(results, responses.failure());
+        : new StatementPipeline.Responses(results, responses.failure());
   }
 }

@@ -49,11 +49,11 @@ public final class SyntheticWrites {
           connection ->
               connection.queryValues(
                   "CREATE TEMPORARY TABLE lockstep_warm_up (id int PRIMARY KEY)"));
-      WriteBatcher batcher = new WriteBatcher(resources, pool, new WriteLatencyMonitor());
+      RequestBatcher batcher = new RequestBatcher(resources, pool, new WriteLatencyMonitor());
       SharedWriter replies = new SharedWriter(OutputStream.nullOutputStream(), () -> {});
       for (int round = 0; round < ROUND_COUNT; round++) {
         for (int index = 0; index < WRITES_PER_ROUND; index++) {
-          batcher.enqueueWrite(createRequest(round * WRITES_PER_ROUND + index, batcher, replies));
+          batcher.enqueueRequest(createRequest(round * WRITES_PER_ROUND + index, batcher, replies));
         }
         batcher.startBatches();
         do {
@@ -69,16 +69,17 @@ public final class SyntheticWrites {
     }
   }
 
-  private static WriteRequest createRequest(
-      int requestId, WriteBatcher batcher, SharedWriter replies) {
+  private static BatchRequest createRequest(
+      int requestId, RequestBatcher batcher, SharedWriter replies) {
     boolean isUpdate = requestId % UPDATE_INTERVAL == 0;
     StatementTemplate template = isUpdate ? UPDATE : INSERT;
     int rowId = isUpdate ? requestId % UPDATED_ROW_COUNT : requestId;
     List<Parameter> parameters = List.of(Parameter.ofText(Integer.toString(rowId)));
-    return new WriteRequest(
+    return new BatchRequest(
         requestId,
         new BoundStatement(template, BoundStatement.encodeBindings(parameters, Formats.TEXT)),
         rowId,
+        requestId % 2 == 0,
         batcher.findMerger(template),
         Map.of(),
         replies,

@@ -20,8 +20,8 @@ public final class WriteLinkHandler {
   private WriteLinkHandler() {}
 
   /** Runs until the link fails or closes. */
-  public static void serveRequests(WriteBatcher batcher, MessageReader reader, SharedWriter writer)
-      throws IOException {
+  public static void serveRequests(
+      RequestBatcher batcher, MessageReader reader, SharedWriter writer) throws IOException {
     try {
       readRequests(batcher, reader, writer);
     } finally {
@@ -30,8 +30,8 @@ public final class WriteLinkHandler {
     }
   }
 
-  private static void readRequests(WriteBatcher batcher, MessageReader reader, SharedWriter writer)
-      throws IOException {
+  private static void readRequests(
+      RequestBatcher batcher, MessageReader reader, SharedWriter writer) throws IOException {
     Definition[] slots = new Definition[LinkProtocol.TEMPLATE_SLOT_COUNT];
     Map<String, String> settings = Map.of();
     while (true) {
@@ -48,11 +48,12 @@ public final class WriteLinkHandler {
         long requestId = payload.readLong();
         Definition definition = slots[payload.readUnsignedShort()];
         int rowHash = payload.readInt();
-        batcher.enqueueWrite(
-            new WriteRequest(
+        batcher.enqueueRequest(
+            new BatchRequest(
                 requestId,
                 new BoundStatement(definition.template(), payload.readRemainder()),
                 rowHash,
+                message.type() == LinkProtocol.DEFERRABLE_REQUEST,
                 definition.merger(),
                 definition.settings(),
                 writer,

@@ -8,7 +8,7 @@ import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.backend.CommitBarrier;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.backend.TableGate;
-import dev.lockstep.shard.batch.WriteBatcher;
+import dev.lockstep.shard.batch.RequestBatcher;
 import dev.lockstep.shard.batch.WriteLinkHandler;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.resources.RequestMemory;
@@ -56,7 +56,7 @@ public final class DataService implements AutoCloseable {
   private final ShardResources resources;
   private final TableGate gate;
   private final SequenceHandler sequences;
-  private final WriteBatcher batcher;
+  private final RequestBatcher batcher;
   private final WarmUp warmUp;
   private final PeriodicTask maintenance;
   private final PeriodicTask stallDetection;
@@ -77,10 +77,10 @@ public final class DataService implements AutoCloseable {
             authority,
             latencyMonitor,
             requestMemory,
-            WriteBatcher.MAX_CONCURRENT_BATCHES);
+            RequestBatcher.MAX_CONCURRENT_BATCHES);
     gate = resources.getGate();
     sequences = new SequenceHandler(resources, authority);
-    batcher = new WriteBatcher(resources, resources.getBatchPool(), latencyMonitor);
+    batcher = new RequestBatcher(resources, resources.getBatchPool(), latencyMonitor);
     warmUp = new WarmUp(resources);
     maintenance =
         new PeriodicTask(

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.shard.backend.ConnectionPool.ConnectionUse;
-import dev.lockstep.shard.batch.WriteBatcher;
+import dev.lockstep.shard.batch.RequestBatcher;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.shard.session.GatedSession;
@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +57,7 @@ final class StallDetector {
 
   private final PrimaryContext primary;
   private final ShardResources resources;
-  private final WriteBatcher batcher;
+  private final RequestBatcher batcher;
   private final SessionRegistry sessions;
   private final SuspendedBackends suspendedBackends = new SuspendedBackends();
 
@@ -69,7 +70,7 @@ final class StallDetector {
   StallDetector(
       PrimaryContext primary,
       ShardResources resources,
-      WriteBatcher batcher,
+      RequestBatcher batcher,
       SessionRegistry sessions) {
     this.sessions = sessions;
     this.primary = primary;
@@ -107,7 +108,11 @@ final class StallDetector {
         LOG.debug("shard={} cannot list its backends", primary.shardId(), failure);
       }
     }
-    return activities.stream().map(GatedSession.Activity::backendPid).toList();
+    // Batches of reads use the session pool too.
+    return Stream.concat(
+            activities.stream().map(GatedSession.Activity::backendPid),
+            resources.getSessionPool().listUses().stream().map(ConnectionUse::backendPid))
+        .toList();
   }
 
   private void checkBatches(Path dumpFile) throws IOException, SQLException {

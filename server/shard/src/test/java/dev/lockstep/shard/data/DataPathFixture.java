@@ -191,7 +191,8 @@ final class DataPathFixture
   /** Returns the first value that a batched write returns, or its tag, SQLSTATE or failure kind. */
   String executeWrite(Access access, String sql, Object... values) {
     try {
-      List<Message> reply = link.executeWrite(bindStatement(access, sql, values), 0, Map.of());
+      List<Message> reply =
+          link.executeInBatch(bindStatement(access, sql, values), 0, false, Map.of());
       return reply.stream()
           .filter(message -> message.type() == BackendType.DATA_ROW)
           .map(row -> DataRows.decodeText(row, 0))

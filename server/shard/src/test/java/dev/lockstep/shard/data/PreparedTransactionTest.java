@@ -142,6 +142,15 @@ class PreparedTransactionTest {
         .isEqualTo("UPDATE 1");
   }
 
+  @Test
+  void runsNoBatchedReadThatMissesTheRowOfADecidedTransaction() throws Exception {
+    storeDecisionOfAnotherShard();
+    assertThat(SHARD.executeWrite(Access.READ, "SELECT id FROM items WHERE id = 11"))
+        .isIn("REQUIRES_SESSION", "11");
+    participant.close();
+    SHARD.awaitValue("SELECT count(*) FROM pg_prepared_xacts", 0);
+  }
+
   /** The fixture has no metadata replica. */
   @Test
   void readsAnUnrelatedTableBesideAPreparedMigrationWithoutAQuorum() throws Exception {

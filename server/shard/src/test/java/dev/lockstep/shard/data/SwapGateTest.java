@@ -238,7 +238,7 @@ class SwapGateTest {
           session.endTransaction(TransactionAction.COMMIT, "").awaitCompletion();
         }
       } else {
-        SHARD.link.executeWrite(insert, 0, Map.of());
+        SHARD.link.executeInBatch(insert, 0, false, Map.of());
       }
       return true;
     } catch (LinkException failure) {

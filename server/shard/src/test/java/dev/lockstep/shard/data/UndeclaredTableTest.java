@@ -50,12 +50,18 @@ class UndeclaredTableTest {
       session.executeStatement(valid).awaitCompletion();
     }
     assertRequiresSession(misrouted);
-    assertThat(SHARD.link.executeWrite(valid, 0, Map.of()).getLast().openPayload().readString())
+    assertThat(
+            SHARD
+                .link
+                .executeInBatch(valid, 0, false, Map.of())
+                .getLast()
+                .openPayload()
+                .readString())
         .isEqualTo("SELECT 1");
   }
 
   private static void assertRequiresSession(BoundStatement write) {
-    assertThatThrownBy(() -> SHARD.link.executeWrite(write, 0, Map.of()))
+    assertThatThrownBy(() -> SHARD.link.executeInBatch(write, 0, false, Map.of()))
         .hasFieldOrPropertyWithValue("kind", LinkException.Kind.REQUIRES_SESSION);
   }
 

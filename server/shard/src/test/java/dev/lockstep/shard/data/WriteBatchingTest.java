@@ -219,15 +219,26 @@ class WriteBatchingTest {
     runConcurrently(
         300,
         index ->
-            SHARD.link.executeWrite(
+            SHARD.link.executeInBatch(
                 SHARD.bindStatement(APPEND, sql, 300 + index),
                 0,
+                false,
                 Map.of("app.tenant", "" + index % 3)));
 
     assertThat(
             SHARD.queryDirectly(
                 "SELECT count(*) FROM live.items WHERE id >= 300 AND value = id % 3"))
         .isEqualTo(300);
+  }
+
+  @Test
+  void commitsEachWriteOnceIfABatchExceedsItsLimitsOfSentAndReturnedBytes() throws Exception {
+    String sql = INCREMENT + ", length($2), repeat('x', 30000)";
+
+    // The writes wait for one row, so they accumulate to full batches.
+    assertThat(runConcurrently(3000, _ -> SHARD.executeWrite(WRITE, sql, 1, "y".repeat(400))))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(1, 3000).mapToObj(Integer::toString).toList());
   }
 
   @Test

@@ -92,6 +92,29 @@ class ProtocolDifferentialTest {
   }
 
   @Test
+  void runsPointReads() throws Exception {
+    assertSameReplies(
+        client -> {
+          client.runQueries(
+              """
+              SELECT * FROM t WHERE id = 1002
+              SELECT note FROM t WHERE id = 4
+              SELECT note FROM t WHERE id = 1 AND amount = 'x'
+              UPDATE t SET note = repeat('x', 40000) WHERE id = 2001
+              SELECT note FROM t WHERE id = 2001
+              SET timezone = 'Asia/Tokyo'
+              SELECT '2027-01-01 00:00+00'::timestamptz FROM t WHERE id = 1001
+              """);
+          client.sendParse("read", "SELECT id, note FROM t WHERE id = $1").runSync();
+          for (int rowLimit = 0; rowLimit <= 2; rowLimit++) {
+            client.sendBind("", "read", Formats.TEXT, "1001").sendExecute("", rowLimit).runSync();
+          }
+          client.sendBind("", "read", Formats.TEXT, "2").sendExecute("", 1).sendExecute("", 1);
+          client.runSync();
+        });
+  }
+
+  @Test
   void runsTransactionsAndSavepoints() throws Exception {
     assertSameReplies(
         client ->

@@ -11,11 +11,16 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One autocommit write, from its arrival on a write link to its reply. */
-record WriteRequest(
+/**
+ * One autocommit write or point read, from its arrival on a write link to its reply.
+ *
+ * @param deferrable see {@link LinkProtocol#DEFERRABLE_REQUEST}
+ */
+record BatchRequest(
     long requestId,
     BoundStatement statement,
     int rowHash,
+    boolean deferrable,
     @Nullable InsertMerger merger,
     Map<String, String> settings,
     SharedWriter replyWriter,
@@ -30,7 +35,19 @@ record WriteRequest(
   }
 
   boolean locksExistingRows() {
-    return statement.template().access() != Access.APPEND;
+    return statement.template().access() == Access.WRITE;
+  }
+
+  boolean isRead() {
+    return statement.template().access() == Access.READ;
+  }
+
+  /** Each flush has its own thread, so a gateway that does not read delays no other. */
+  static void flushReplies(List<BatchRequest> requests) {
+    requests.stream()
+        .map(BatchRequest::replyWriter)
+        .distinct()
+        .forEach(writer -> Thread.startVirtualThread(writer::flush));
   }
 
   /** Buffers the reply; the caller flushes {@link #replyWriter}. */

@@ -15,20 +15,22 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** One autocommit write that can share a transaction with the writes of other clients. */
-record BatchedWrite(
+/** One autocommit write or point read that can share a transaction with those of other clients. */
+record BatchedStatement(
     Session session,
     BoundStatement statement,
     ContendedRows.RowKey row,
+    boolean deferrable,
     Map<String, String> settings) {
   private static final long CANCEL_POLL_MILLIS = 50;
 
   /** Bounds the wait behind another row that has the same hash. */
   private static final int MAX_POLL_COUNT = 10;
 
-  /** Runs the write in a batch, or by {@code sessionWrite} if the shard returns it. */
-  Result executeWrite(Supplier<Result> sessionWrite) {
+  /** Runs the statement in a batch, or by {@code sessionExecution} if the shard returns it. */
+  Result execute(Supplier<Result> sessionExecution) {
     long startNanos = System.nanoTime();
+    boolean isRead = statement.template().access() == Access.READ;
     ContendedRows contendedRows = session.getServices().contendedRows();
     TypeTranslator types = new TypeTranslator(session, row.shardId());
     BoundStatement translated = types.translateStatement(statement);
@@ -40,20 +42,21 @@ record BatchedWrite(
                     .getServices()
                     .shards()
                     .getLink(row.shardId())
-                    .executeWrite(translated, row.rowHash(), settings)),
-            session);
+                    .executeInBatch(translated, row.rowHash(), deferrable, settings)),
+            session,
+            !isRead);
       } catch (LinkException failure) {
         if (failure.getKind() != LinkException.Kind.REQUIRES_SESSION) {
-          throw ClientErrors.translateCommitFailure(failure);
+          throw isRead ? failure : ClientErrors.translateCommitFailure(failure);
         }
       }
-      if (statement.template().access() == Access.APPEND) {
-        return sessionWrite.get();
+      if (statement.template().access() != Access.WRITE) {
+        return sessionExecution.get();
       }
       CountDownLatch release = contendedRows.claimRow(row);
       if (release == null) {
         try {
-          return sessionWrite.get();
+          return sessionExecution.get();
         } finally {
           contendedRows.releaseRow(row);
         }
