@@ -2,6 +2,7 @@ package dev.lockstep.cluster;
 
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Polling;
+import dev.lockstep.postgres.change.throttle.BackendIsolation;
 import dev.lockstep.postgres.server.SharedMemory;
 import java.io.File;
 import java.io.IOException;
@@ -98,12 +99,29 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
     // The second pass covers a process that was forked during the first.
     for (int pass = 0; pass < 2; pass++) {
       List<ProcessHandle> processes = listProcesses();
-      memory.killProcesses(processes);
+      memory.killProcesses(processes.stream().filter(process -> !isWatchdog(process)).toList());
+      resumeWatchdogs(processes);
       waitForExit(processes);
     }
     // A backend that was forked just before its postmaster was killed exits by itself.
     memory.awaitDetachment(SHUTDOWN_TIMEOUT);
     memory.removeSegments();
+  }
+
+  private static void resumeWatchdogs(List<ProcessHandle> processes) throws InterruptedException {
+    List<ProcessHandle> watchdogs = processes.stream().filter(LocalNode::isWatchdog).toList();
+    try {
+      if (!watchdogs.isEmpty()) {
+        sendSignal("CONT", watchdogs);
+      }
+    } catch (IOException _) {
+      watchdogs.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  /** The watchdog removes the node's cgroup and exits by itself. */
+  private static boolean isWatchdog(ProcessHandle process) {
+    return process.info().commandLine().orElse("").contains(BackendIsolation.WATCHDOG_NAME);
   }
 
   /** Sends SIGSTOP to every process of the node. */
@@ -161,9 +179,14 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
   }
 
   private void sendSignal(String signal) throws IOException, InterruptedException {
+    sendSignal(signal, listProcesses());
+  }
+
+  private static void sendSignal(String signal, List<ProcessHandle> processes)
+      throws IOException, InterruptedException {
     // The shell's builtin requires no procps. Its exit code is nonzero if a process has exited.
     List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal));
-    listProcesses().forEach(process -> command.add(Long.toString(process.pid())));
+    processes.forEach(process -> command.add(Long.toString(process.pid())));
     new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor();
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiresDrain whether direct clients may hold snapshots in which the copy lacks rows
  * @param voteAttempt the attempt in which a PREPARED shard voted
  * @param invalidRows the rows whose correction the shard awaits
+ * @param isolationProblem why the shard can only pace its bulk work, and not isolate it
  */
 public record ShardReport(
     int shardId,
@@ -23,7 +24,8 @@ public record ShardReport(
     List<PartitionProgress> partitions,
     boolean requiresDrain,
     @OptionalField int voteAttempt,
-    @OptionalField List<InvalidRow> invalidRows) {
+    @OptionalField List<InvalidRow> invalidRows,
+    @OptionalField @Nullable String isolationProblem) {
 
   /** Creates a report without invalid rows. */
   public ShardReport(
@@ -44,7 +46,8 @@ public record ShardReport(
         partitions,
         requiresDrain,
         voteAttempt,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Creates a report of the first vote attempt. */

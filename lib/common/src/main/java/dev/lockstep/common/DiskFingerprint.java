@@ -57,6 +57,21 @@ public final class DiskFingerprint {
     return Path.of("/dev/shm", "lockstep-" + clusterId);
   }
 
+  /** Creates {@link #getDirectory} if it is missing. Throws if another user owns it. */
+  public static Path createDirectory(String clusterId) throws IOException {
+    return createOwnDirectory(getDirectory(clusterId));
+  }
+
+  private static Path createOwnDirectory(Path directory) throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    if (!isOwnDirectory(directory)) {
+      throw new IOException("another user owns " + directory);
+    }
+    return directory;
+  }
+
   /** Returns whether the disk was stored, or last found {@link Verdict#UNCHANGED}. */
   public boolean isVerified() {
     return verified;
@@ -66,13 +81,9 @@ public final class DiskFingerprint {
   public void storeFingerprint() {
     verified = true;
     try {
-      Files.createDirectories(
-          storedFile.resolveSibling(""),
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-      if (isOwnDirectory()) {
-        DurableFiles.writeAtomically(
-            storedFile, (describeMount() + "\n" + describeMarker()).getBytes(UTF_8));
-      }
+      createOwnDirectory(storedFile.resolveSibling(""));
+      DurableFiles.writeAtomically(
+          storedFile, (describeMount() + "\n" + describeMarker()).getBytes(UTF_8));
     } catch (IOException failure) {
       LOG.warn("cannot write {}: {}", storedFile, failure.toString());
     }
@@ -165,12 +176,12 @@ public final class DiskFingerprint {
   }
 
   private boolean hasStoredFile() throws IOException {
-    return Files.exists(storedFile) && isOwnDirectory();
+    return Files.exists(storedFile) && isOwnDirectory(storedFile.resolveSibling(""));
   }
 
   /** Every local user can create a directory in shared memory. */
-  private boolean isOwnDirectory() throws IOException {
-    return Files.getOwner(storedFile.resolveSibling(""), LinkOption.NOFOLLOW_LINKS)
+  private static boolean isOwnDirectory(Path directory) throws IOException {
+    return Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS)
         .equals(Files.getOwner(Path.of("/proc/self")));
   }
 }

@@ -7,6 +7,7 @@ import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.control.ControlService;
 import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.external.ExternalShard;
+import dev.lockstep.shard.isolation.BulkIsolation;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.replica.HostedReplicas;
@@ -16,7 +17,8 @@ import java.util.List;
 
 /** The shard agent: its replicas, and the services that run on those that are primaries. */
 public final class ShardNode {
-  private record RunningNode(ControlService control, DataServer dataServer, AutoCloseable servers)
+  private record RunningNode(
+      ControlService control, DataServer dataServer, BulkIsolation isolation, AutoCloseable servers)
       implements AutoCloseable, BlockedOperationSource {
     @Override
     public List<BlockedOperation> listBlockedOperations() {
@@ -26,6 +28,7 @@ public final class ShardNode {
     @Override
     public void close() throws Exception {
       try (dataServer) {
+        isolation.close();
         servers.close();
       }
     }
@@ -38,7 +41,9 @@ public final class ShardNode {
     MetadataClient metadata = MetadataClient.createWithWitness(context);
     DataServer dataServer = new DataServer(context);
     ShardMetrics metrics = new ShardMetrics(context);
-    ControlService control = new ControlService(context, metadata, dataServer);
+    BulkIsolation isolation =
+        new BulkIsolation(context.cluster().clusterId(), context.dataDirectory());
+    ControlService control = new ControlService(context, metadata, dataServer, isolation);
     metrics.registerBlockedGauge(control);
     PrimaryLifecycle observed = metrics.observePrimaries(control);
     PrimaryLifecycle lifecycle =
@@ -60,13 +65,14 @@ public final class ShardNode {
         };
     if (context.cluster().externalShards()) {
       ExternalShard external = new ExternalShard(context, metadata, lifecycle);
-      return new RunningNode(control, dataServer, external);
+      return new RunningNode(control, dataServer, isolation, external);
     }
     HostedReplicas replicas =
         HostedReplicas.start(context, metadata, lifecycle, dataServer::getWriteRate);
+    isolation.start(replicas.getServers());
     metrics.registerGauges(replicas);
     RepositoryService.registerMethods(context, replicas);
     dataServer.setProblemSource(replicas::findProblem);
-    return new RunningNode(control, dataServer, replicas);
+    return new RunningNode(control, dataServer, isolation, replicas);
   }
 }

@@ -6,17 +6,23 @@ import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.InvalidRow;
+import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TimelineEvent;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the status of a change for a terminal. */
 final class StatusText {
+  private static final int MAX_ISOLATION_PROBLEM_COUNT = 3;
+
   private StatusText() {}
 
   static void printOutcome(ChangeStatus status) {
@@ -76,6 +82,21 @@ final class StatusText {
                 + formatWait(shard.waitingFor()));
       }
     }
+    Map<String, List<Integer>> shardIdsByProblem = new TreeMap<>();
+    for (ShardReport report : progress.shards()) {
+      String problem = report.isolationProblem();
+      if (problem != null) {
+        shardIdsByProblem.computeIfAbsent(problem, _ -> new ArrayList<>()).add(report.shardId());
+      }
+    }
+    shardIdsByProblem.entrySet().stream()
+        .limit(MAX_ISOLATION_PROBLEM_COUNT)
+        .forEach(
+            entry ->
+                printField(
+                    "paced",
+                    "bulk work on %s is not isolated: %s"
+                        .formatted(AbortReasons.formatShardIds(entry.getValue()), entry.getKey())));
   }
 
   static String formatProgress(ChangeStatus status) {

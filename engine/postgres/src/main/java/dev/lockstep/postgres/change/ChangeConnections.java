@@ -5,6 +5,7 @@ import static dev.lockstep.core.Sql.quoteLiteral;
 import dev.lockstep.postgres.AgentSessionSettings;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.throttle.BulkConnections;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Deque;
@@ -75,6 +76,7 @@ public final class ChangeConnections implements AutoCloseable {
   private final ConnectionSource source;
   private final String setupScript;
   private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
+  private final BulkConnections bulkConnections = new BulkConnections();
   private volatile boolean closed;
   private volatile boolean limitsLockWaits;
 
@@ -87,6 +89,10 @@ public final class ChangeConnections implements AutoCloseable {
             + quoteLiteral(layout.workNamespace())
             + ";"
             + ClientSearchPath.confineSettings(settings, layout).buildApplyStatement();
+  }
+
+  BulkConnections getBulkConnections() {
+    return bulkConnections;
   }
 
   /** Runs {@code query} on a connection in autocommit mode. */
@@ -181,13 +187,14 @@ public final class ChangeConnections implements AutoCloseable {
   }
 
   private Connection acquireConnection() throws SQLException {
-    Connection idle = idleConnections.pollFirst();
+    Connection idle = bulkConnections.pollConnection(idleConnections);
     if (idle != null) {
       return idle;
     }
     Connection connection = source.openConnection();
     try {
       Jdbc.execute(connection, setupScript);
+      bulkConnections.addConnection(connection);
       return connection;
     } catch (SQLException failure) {
       closeConnection(connection);

@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change;
 
 import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.postgres.change.throttle.BackendIsolation;
 import dev.lockstep.postgres.change.throttle.BulkGrant;
 import dev.lockstep.postgres.change.throttle.HostScheduler;
 import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
@@ -38,6 +39,11 @@ public interface ShardEnvironment extends ConnectionSource {
 
   /** Returns the scheduler of the host on which the primary runs. */
   HostScheduler getHostScheduler();
+
+  /** Returns the isolation of the primary's bulk backends. */
+  default BackendIsolation getBackendIsolation() {
+    return BackendIsolation.UNAVAILABLE;
+  }
 
   /** Returns the least grant of the hosts of the shard's standbys, which replay its bulk work. */
   default BulkGrant requestStandbyGrant(HostScheduler.Demand demand) throws InterruptedException {

@@ -1,8 +1,11 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.throttle.BackendIsolation;
+import dev.lockstep.postgres.change.throttle.BulkConnections;
 import dev.lockstep.postgres.change.throttle.BulkGrant;
 import dev.lockstep.postgres.change.throttle.HostScheduler;
 import dev.lockstep.postgres.change.throttle.LatencyController;
@@ -35,6 +38,13 @@ public final class Throttle {
   private static final Duration MAX_BURST_TIME = Duration.ofMillis(250);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(2);
+  private static final Duration CONGESTION_POLL_INTERVAL = Duration.ofMillis(1);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+
+  /** A change counts as working for this time after an admission. */
+  private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final String MACHINE_WAIT = "the bulk work of other nodes on this machine";
 
   /**
    * Clients have priority for connections, so more workers than are reserved need many free ones.
@@ -46,6 +56,7 @@ public final class Throttle {
   private final ShardEnvironment environment;
   private final ChangeConnections connections;
   private final HostScheduler host;
+  private final BackendIsolation isolation;
   private final String requesterId = UUID.randomUUID().toString();
   private final ReentrantLock admissionQueue = new ReentrantLock(true);
   private final ReentrantLock rateQueue = new ReentrantLock(true);
@@ -56,6 +67,7 @@ public final class Throttle {
   private volatile @Nullable String waitReason;
   private volatile double minBytesPerSecond;
   private volatile long idleUntilNanos = System.nanoTime();
+  private volatile long activeUntilNanos = System.nanoTime();
 
   // Written under sampleLock.
   private volatile long nextSampleNanos = System.nanoTime();
@@ -71,6 +83,7 @@ public final class Throttle {
     this.environment = environment;
     this.connections = connections;
     this.host = environment.getHostScheduler();
+    this.isolation = environment.getBackendIsolation();
   }
 
   public void setControls(ChangeControls controls) {
@@ -153,7 +166,7 @@ public final class Throttle {
 
   /**
    * Waits for a free worker and runs {@code task}. The task receives its share of the free workers,
-   * up to {@code usableWorkerCount}.
+   * up to {@code usableWorkerCount}, and runs as in {@link #callIsolated}.
    */
   public <T> T runTask(int usableWorkerCount, BulkTask<T> task)
       throws SQLException, InterruptedException {
@@ -165,11 +178,31 @@ public final class Throttle {
       throws SQLException, InterruptedException {
     int workerCount = acquireWorkers(minWorkerCount, usableWorkerCount);
     long startNanos = System.nanoTime();
-    try {
-      return task.call(workerCount);
+    try (PeriodicTask heartbeat =
+        new PeriodicTask("bulk heartbeat", HEARTBEAT_INTERVAL, this::requestGrant)) {
+      heartbeat.start();
+      return callIsolated(() -> task.call(workerCount));
     } finally {
       releaseWorkers(workerCount, System.nanoTime() - startNanos);
     }
+  }
+
+  /**
+   * Runs {@code work} without an admission. The change's connections that this thread acquires
+   * meanwhile have idle priority and can be frozen, so they must take no lock that blocks clients.
+   */
+  public <T> T callIsolated(BulkConnections.Work<T> work)
+      throws SQLException, InterruptedException {
+    return connections.getBulkConnections().callIsolated(isolation, work);
+  }
+
+  /** Like {@link #callIsolated}, for work without a result. */
+  public void runIsolated(ChangeConnections.Task work) throws SQLException, InterruptedException {
+    callIsolated(
+        () -> {
+          work.run();
+          return true;
+        });
   }
 
   /**
@@ -192,20 +225,35 @@ public final class Throttle {
    * of {@link #runTask}.
    */
   public void awaitChunk(long byteCount) throws SQLException, InterruptedException {
-    while (!tryAwaitChunk(byteCount, MAX_IDLE_TIME)) {}
+    while (!tryAwaitChunk(byteCount, MAX_IDLE_TIME, true)) {}
   }
 
-  /** Like {@link #awaitChunk}, but returns false if no chunk is admitted for {@code timeout}. */
+  /**
+   * Like {@link #awaitChunk}, for a stream that has begun. It does not wait for the other nodes of
+   * the machine, and returns false if no chunk is admitted for {@code timeout}.
+   */
   public boolean tryAwaitChunk(long byteCount, Duration timeout)
+      throws SQLException, InterruptedException {
+    return tryAwaitChunk(byteCount, timeout, false);
+  }
+
+  private boolean tryAwaitChunk(long byteCount, Duration timeout, boolean waitsForMachine)
       throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
     do {
       sampleLoad();
       BulkGrant current = grant;
       String delay = findDelay(current);
+      if (delay == null && waitsForMachine && !host.tryStartCopy()) {
+        delay = MACHINE_WAIT;
+      }
       waitReason = delay;
       if (delay == null) {
         TimeUnit.NANOSECONDS.sleep(host.reserveCopyTime(current.computeCopyNanos(byteCount)));
+        while (isolation.isDiskCongested()) {
+          Thread.sleep(CONGESTION_POLL_INTERVAL);
+        }
+        activeUntilNanos = System.nanoTime() + ACTIVITY_TIMEOUT.toNanos();
         return true;
       }
       Thread.sleep(POLL_INTERVAL);
@@ -238,7 +286,6 @@ public final class Throttle {
   /** Takes free workers, or else waits briefly and returns 0. */
   private int pollWorkers(int minCount, int usableCount) throws InterruptedException {
     String delay = findDelay(grant);
-    waitReason = delay;
     int workerCount =
         delay != null
             ? 0
@@ -248,6 +295,7 @@ public final class Throttle {
                 usableCount,
                 1 + admissionQueue.getQueueLength(),
                 runningTaskCount.get() == 0);
+    waitReason = delay == null && host.isWaitingForMachine() ? MACHINE_WAIT : delay;
     if (workerCount == 0) {
       host.awaitRelease(POLL_INTERVAL);
     } else {
@@ -259,6 +307,7 @@ public final class Throttle {
   private void releaseWorkers(int workerCount, long busyNanos) {
     idleUntilNanos =
         System.nanoTime() + Math.min(grant.computeIdleNanos(busyNanos), MAX_IDLE_TIME.toNanos());
+    activeUntilNanos = System.nanoTime() + ACTIVITY_TIMEOUT.toNanos();
     runningTaskCount.decrementAndGet();
     host.releaseWorkers(workerCount);
   }
@@ -305,10 +354,14 @@ public final class Throttle {
       maxWorkerCount = HostScheduler.RESERVED_WORKER_COUNT;
       connections.closeIdleConnections(maxWorkerCount);
     }
-    var demand =
-        new HostScheduler.Demand(
-            requesterId, controls, minBytesPerSecond, runningTaskCount.get() > 0);
-    grant = environment.requestStandbyGrant(demand).limitTo(host.requestGrant(demand, true));
+    grant = requestGrant();
     workerLimit = grant.computeWorkerCount(maxWorkerCount);
+  }
+
+  /** The request also tells the standbys and the machine's other nodes that this one is working. */
+  private BulkGrant requestGrant() throws InterruptedException {
+    boolean working = runningTaskCount.get() > 0 || System.nanoTime() - activeUntilNanos < 0;
+    var demand = new HostScheduler.Demand(requesterId, controls, minBytesPerSecond, working, null);
+    return environment.requestStandbyGrant(demand).limitTo(host.requestGrant(demand, true));
   }
 }

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -205,6 +206,11 @@ public final class PostgresServer implements AutoCloseable {
 
   public ProcessActivity readPostmasterActivity() {
     return postmaster.readActivity();
+  }
+
+  /** Returns empty unless the server is running. */
+  public Optional<Integer> findPostmasterPid() {
+    return postmaster.findPid();
   }
 
   public boolean isRunning() {

@@ -52,6 +52,10 @@ final class Postmaster {
     return current != null && current.isAlive();
   }
 
+  Optional<Integer> findPid() {
+    return Optional.ofNullable(process).filter(Process::isAlive).map(alive -> (int) alive.pid());
+  }
+
   String readStartupTitle() {
     return findStartupProcess().map(Postmaster::readTitle).orElse("");
   }

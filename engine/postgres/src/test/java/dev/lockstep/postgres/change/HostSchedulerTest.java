@@ -8,12 +8,19 @@ import dev.lockstep.postgres.change.throttle.BulkGrant;
 import dev.lockstep.postgres.change.throttle.HostScheduler;
 import dev.lockstep.postgres.change.throttle.HostScheduler.Demand;
 import dev.lockstep.postgres.change.throttle.LatencyController;
+import dev.lockstep.postgres.change.throttle.MachineQueue;
+import dev.lockstep.postgres.change.throttle.SharedCounters;
 import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,7 +30,8 @@ class HostSchedulerTest {
   private static final Demand DEFAULT_DEMAND = createDemand(ChangeControls.DEFAULT);
 
   private final AtomicLong clockNanos = new AtomicLong();
-  private final HostScheduler host = new HostScheduler(8, 4, clockNanos::get);
+  private final HostScheduler host =
+      new HostScheduler(8, 4, MachineQueue.createUnshared(), clockNanos::get);
   private final WriteLatencyMonitor monitor = new WriteLatencyMonitor();
 
   @BeforeEach
@@ -64,7 +72,7 @@ class HostSchedulerTest {
     assertThat(runIntervals(DEFAULT_DEMAND, 100, () -> recordMixedWrites(90, 10)))
         .isEqualTo(BulkGrant.UNLIMITED);
     runIntervals(DEFAULT_DEMAND, 600, 3);
-    assertThat(runIntervals(DEFAULT_DEMAND, 10, () -> recordMixedWrites(90, 10)))
+    assertThat(runIntervals(DEFAULT_DEMAND, 30, () -> recordMixedWrites(90, 10)))
         .isEqualTo(MINIMAL_GRANT);
   }
 
@@ -87,7 +95,7 @@ class HostSchedulerTest {
 
   @Test
   void grantStaysAboveTheMinimumRate() {
-    Demand demand = new Demand("change", ChangeControls.DEFAULT, 50 << 20, false);
+    Demand demand = new Demand("change", ChangeControls.DEFAULT, 50 << 20, false, null);
     assertThat(runIntervals(demand, 200, 300).computeCopyNanos(1 << 20)).isEqualTo(20_000_000);
   }
 
@@ -95,7 +103,7 @@ class HostSchedulerTest {
   void onlyOverloadSlowsAChangeThatHasARateLimit() {
     Demand demand = createDemand(new ChangeControls(false, 1000, false));
     assertThat(runIntervals(demand, 10, 200)).isEqualTo(BulkGrant.UNLIMITED);
-    assertThat(runIntervals(demand, 1, 900)).isEqualTo(MINIMAL_GRANT);
+    assertThat(runIntervals(demand, 3, 900)).isEqualTo(MINIMAL_GRANT);
   }
 
   @Test
@@ -123,7 +131,7 @@ class HostSchedulerTest {
   @Test
   void burstOnABusyHostStartsATrialAtOnceAndHalvesTheLevel() {
     assertThat(runIntervals(DEFAULT_DEMAND, 30, 3)).isEqualTo(BulkGrant.UNLIMITED);
-    assertThat(runIntervals(DEFAULT_DEMAND, 1, 300)).isEqualTo(MINIMAL_GRANT);
+    assertThat(runIntervals(DEFAULT_DEMAND, 3, 300)).isEqualTo(MINIMAL_GRANT);
     assertThat(runIntervals(DEFAULT_DEMAND, 10, 3).level()).isEqualTo(6);
   }
 
@@ -169,7 +177,7 @@ class HostSchedulerTest {
             });
 
     assertThat(grant.computeWorkerCount(8)).isEqualTo(expectedWorkerCount);
-    assertThat(host.requestGrant(new Demand("remote", demand.controls(), 0, false), false))
+    assertThat(host.requestGrant(new Demand("remote", demand.controls(), 0, false, null), false))
         .isEqualTo(grant);
   }
 
@@ -187,7 +195,8 @@ class HostSchedulerTest {
     assertThat(runIntervals(DEFAULT_DEMAND, 55, 300)).isEqualTo(MINIMAL_GRANT);
     clockNanos.addAndGet(Duration.ofSeconds(10).toNanos());
     assertThat(
-            host.requestGrant(new Demand("later", ChangeControls.DEFAULT, 0, false), true).level())
+            host.requestGrant(new Demand("later", ChangeControls.DEFAULT, 0, false, null), true)
+                .level())
         .isGreaterThanOrEqualTo(1);
   }
 
@@ -204,6 +213,53 @@ class HostSchedulerTest {
   }
 
   @Test
+  void nodesOfAMachineShareItsProcessorsInArrivalOrder(@TempDir Path directory) throws IOException {
+    List<HostScheduler> nodes = createMachine(directory, 6);
+    nodes.subList(0, 4).forEach(node -> assertThat(tryStartTask(node)).isTrue());
+    assertThat(tryStartTask(nodes.get(4))).isFalse();
+    assertThat(nodes.get(4).isWaitingForMachine()).isTrue();
+    clockNanos.incrementAndGet();
+    assertThat(nodes.get(5).tryStartCopy()).isFalse();
+    assertThat(nodes.get(0).tryStartCopy()).isTrue();
+
+    nodes.get(0).releaseWorkers(1);
+    clockNanos.incrementAndGet();
+    assertThat(tryStartTask(nodes.get(0))).isFalse();
+    assertThat(nodes.get(5).tryStartCopy()).isFalse();
+    assertThat(tryStartTask(nodes.get(4))).isTrue();
+  }
+
+  @Test
+  void silentOrBlockedNodesDoNotStopTheOthers(@TempDir Path directory) throws IOException {
+    List<HostScheduler> nodes = createMachine(directory, 6);
+    nodes.subList(0, 4).forEach(HostSchedulerTest::tryStartTask);
+    for (int second = 1; second <= 6; second++) {
+      clockNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+      nodes.subList(0, 4).forEach(node -> node.requestGrant(DEFAULT_DEMAND, true));
+      assertThat(tryStartTask(nodes.get(4))).isEqualTo(second == 6);
+    }
+    assertThat(tryStartTask(nodes.get(5))).isFalse();
+    clockNanos.addAndGet(Duration.ofSeconds(3).toNanos());
+    assertThat(tryStartTask(nodes.get(5))).isTrue();
+  }
+
+  /** Returns the nodes of a machine with four processors. */
+  private List<HostScheduler> createMachine(Path directory, int nodeCount) throws IOException {
+    List<HostScheduler> nodes = new ArrayList<>();
+    for (int index = 0; index < nodeCount; index++) {
+      var counters =
+          SharedCounters.mapCounters(directory.resolve("queue"), MachineQueue.COUNTER_COUNT);
+      var queue = new MachineQueue(counters, index, 4, clockNanos::get);
+      nodes.add(new HostScheduler(4, nodeCount, queue, clockNanos::get));
+    }
+    return nodes;
+  }
+
+  private static boolean tryStartTask(HostScheduler node) {
+    return node.tryAcquireWorkers(4, 1, 1, 1, true) > 0;
+  }
+
+  @Test
   void taskReservesNoParallelWorkersThatTheServerLacks() {
     assertThat(host.tryAcquireWorkers(32, 1, 32, 1, true)).isEqualTo(5);
     assertThat(host.tryAcquireWorkers(32, 1, 32, 1, false)).isEqualTo(5);
@@ -215,7 +271,7 @@ class HostSchedulerTest {
   }
 
   private static Demand createDemand(ChangeControls controls) {
-    return new Demand("change", controls, 0, false);
+    return new Demand("change", controls, 0, false, null);
   }
 
   private BulkGrant runIntervals(Demand demand, int intervalCount, int latencyMillis) {

@@ -1,12 +1,14 @@
 package dev.lockstep.postgres.change;
 
 import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.postgres.change.throttle.BackendIsolation;
 import dev.lockstep.postgres.change.throttle.HostScheduler;
 import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The environment of one temporary server, with a free disk space that a test controls. */
@@ -15,6 +17,7 @@ public final class LocalShardEnvironment implements ShardEnvironment {
   private final WriteLatencyMonitor latencyMonitor = new WriteLatencyMonitor();
   private final HostScheduler hostScheduler = new HostScheduler(4, 1);
   private final List<String> restrictedSequences = new CopyOnWriteArrayList<>();
+  private final List<Integer> isolatedPids = new CopyOnWriteArrayList<>();
   private volatile long freeDiskBytes = Long.MAX_VALUE;
   private volatile StatementListener listener;
 
@@ -57,6 +60,31 @@ public final class LocalShardEnvironment implements ShardEnvironment {
   @Override
   public HostScheduler getHostScheduler() {
     return hostScheduler;
+  }
+
+  /** Separates the bulk connections as on a hosted server, but only records their backends. */
+  @Override
+  public BackendIsolation getBackendIsolation() {
+    return new BackendIsolation() {
+      @Override
+      public void addBackend(int pid) {
+        isolatedPids.add(pid);
+      }
+
+      @Override
+      public boolean isDiskCongested() {
+        return false;
+      }
+
+      @Override
+      public Optional<String> findProblem() {
+        return Optional.empty();
+      }
+    };
+  }
+
+  List<Integer> getIsolatedPids() {
+    return isolatedPids;
   }
 
   public void setFreeDiskBytes(long freeDiskBytes) {

@@ -22,7 +22,10 @@ interface StatementListener {
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (_, method, arguments) -> {
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("equals")) {
+                return proxy == arguments[0];
+              }
               if (method.getName().equals("execute")) {
                 handleScript((Statement) delegate, (String) arguments[0]);
               }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.LatencyBudget;
 import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
@@ -61,6 +62,26 @@ class ThrottleTest {
       TableFixture.waitUntil(
           () ->
               throttle.runTask(100, workerCount -> workerCount) == environment.getMaxWorkerCount());
+    }
+  }
+
+  @Test
+  void isolatedBackendServesOnlyBulkWork() throws Exception {
+    var environment = new LocalShardEnvironment(POSTGRES.getAgentLogin());
+    ChangeConnections.Query<Integer> readPid =
+        connection -> Jdbc.queryOne(connection, "SELECT pg_backend_pid()", row -> row.getInt(1));
+    try (var connections =
+        new ChangeConnections(
+            environment, TableLayout.ofManagedTable(0, "t", 2), new SessionSettings(Map.of()))) {
+      Throttle throttle = new Throttle(environment, connections);
+      int ordinaryPid = connections.callWithConnection(readPid);
+      int bulkPid = throttle.runTask(1, _ -> connections.callWithConnection(readPid));
+      assertThat(environment.getIsolatedPids()).containsExactly(bulkPid);
+      assertThat(connections.callWithConnection(readPid))
+          .isEqualTo(ordinaryPid)
+          .isNotEqualTo(bulkPid);
+      assertThat(throttle.callIsolated(() -> connections.callWithConnection(readPid)))
+          .isEqualTo(bulkPid);
     }
   }
 

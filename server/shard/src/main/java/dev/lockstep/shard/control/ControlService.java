@@ -8,8 +8,11 @@ import dev.lockstep.client.MaintenanceMethods;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.ShardMethods;
+import dev.lockstep.common.NodeConfig;
 import dev.lockstep.core.participant.BlockedOperation;
+import dev.lockstep.postgres.change.throttle.BackendIsolation;
 import dev.lockstep.postgres.change.throttle.HostScheduler;
+import dev.lockstep.postgres.change.throttle.MachineQueue;
 import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
 import dev.lockstep.postgres.external.ExternalDisk;
 import dev.lockstep.postgres.external.Fleet;
@@ -19,6 +22,8 @@ import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.rpc.RpcServer;
 import dev.lockstep.shard.data.DataServer;
+import dev.lockstep.shard.isolation.BulkIsolation;
+import dev.lockstep.shard.isolation.MachineMemory;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.primary.Replication;
@@ -43,17 +48,27 @@ public final class ControlService implements PrimaryLifecycle {
   private final MetadataClient metadata;
   private final DataServer dataServer;
   private final HostScheduler localScheduler;
+  private final BulkIsolation isolation;
   private final StandbyGrants standbyGrants;
   private final Map<Integer, ShardPrimary> primaries = new ConcurrentHashMap<>();
   private final Map<Integer, Replication> replications = new ConcurrentHashMap<>();
 
-  public ControlService(NodeContext context, MetadataClient metadata, DataServer dataServer) {
+  public ControlService(
+      NodeContext context,
+      MetadataClient metadata,
+      DataServer dataServer,
+      BulkIsolation isolation) {
     this.context = context;
     this.metadata = metadata;
     this.dataServer = dataServer;
     this.localScheduler =
-        new HostScheduler(computeWorkerCount(context), context.cluster().shardCount());
-    this.standbyGrants = new StandbyGrants(context, localScheduler);
+        new HostScheduler(
+            computeWorkerCount(context),
+            context.cluster().shardCount(),
+            joinMachineQueue(context),
+            System::nanoTime);
+    this.isolation = isolation;
+    this.standbyGrants = new StandbyGrants(context, localScheduler, isolation);
     RpcServer server = context.rpcServer();
     server.register(
         ShardMethods.APPLY_STEP,
@@ -121,15 +136,33 @@ public final class ControlService implements PrimaryLifecycle {
   }
 
   /** The launcher of a local cluster limits each JVM's processors, and passes the host's count. */
+  private static int getHostProcessorCount() {
+    return Integer.getInteger(
+        "lockstep.hostProcessorCount", Runtime.getRuntime().availableProcessors());
+  }
+
+  private static MachineQueue joinMachineQueue(NodeContext context) {
+    if (context.cluster().externalShards()) {
+      return MachineQueue.createUnshared();
+    }
+    return new MachineQueue(
+        MachineMemory.openCounters(
+            context.cluster().clusterId(), "bulk-queue.v1", MachineQueue.COUNTER_COUNT),
+        context.cluster().nodes().stream()
+            .map(NodeConfig::name)
+            .toList()
+            .indexOf(context.node().name()),
+        getHostProcessorCount(),
+        System::nanoTime);
+  }
+
   private static int computeWorkerCount(NodeContext context) {
     int jvmProcessorCount = Runtime.getRuntime().availableProcessors();
     long nodeCount =
         context.cluster().nodes().stream()
             .filter(node -> node.host().equals(context.node().host()) && !node.shardIds().isEmpty())
             .count();
-    int share =
-        Integer.getInteger("lockstep.hostProcessorCount", jvmProcessorCount)
-            / Math.clamp(nodeCount, 1, context.cluster().shardCount());
+    int share = getHostProcessorCount() / Math.clamp(nodeCount, 1, context.cluster().shardCount());
     return Math.clamp(Math.max(jvmProcessorCount, share), 2, MAX_WORKER_COUNT);
   }
 
@@ -147,6 +180,9 @@ public final class ControlService implements PrimaryLifecycle {
             new SequenceStride(shardId, context.cluster().membership().initialShardCount()),
             new WriteLatencyMonitor(),
             scheduler,
+            primaryContext.isExternal()
+                ? BackendIsolation.UNAVAILABLE
+                : isolation.getBackendIsolation(shardId),
             standbyGrants,
             new StandbyLagMonitor(),
             createDiskSampler(primaryContext),

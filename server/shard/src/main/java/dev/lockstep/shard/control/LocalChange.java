@@ -28,6 +28,7 @@ final class LocalChange {
   private static final BuildProgress.PartitionState PENDING =
       new BuildProgress.PartitionState(PartitionPhase.PENDING, 0, 0);
 
+  private final ChangeEngine engine;
   private final ChangeExecution execution;
   private volatile ShardChange record;
   private volatile StoredState.StoredChange stored;
@@ -42,6 +43,7 @@ final class LocalChange {
 
   LocalChange(ShardChange record, ChangeEngine engine, PeerServers peers, StoredState state)
       throws SQLException {
+    this.engine = engine;
     this.record = record;
     this.stored = new StoredState.StoredChange(ShardPhase.IDLE, record);
     Intent intent = Objects.requireNonNull(record.intent());
@@ -207,7 +209,8 @@ final class LocalChange {
             .toList(),
         execution.requiresDrain(),
         current.record().voteAttempt(),
-        progress.listInvalidRows());
+        progress.listInvalidRows(),
+        engine.findIsolationProblem().orElse(null));
   }
 
   private static PartitionProgress describePartition(Partition partition, BuildProgress progress) {

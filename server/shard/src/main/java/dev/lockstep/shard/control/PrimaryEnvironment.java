@@ -1,6 +1,7 @@
 package dev.lockstep.shard.control;
 
 import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.throttle.BackendIsolation;
 import dev.lockstep.postgres.change.throttle.BulkGrant;
 import dev.lockstep.postgres.change.throttle.HostScheduler;
 import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
@@ -22,6 +23,7 @@ record PrimaryEnvironment(
     SequenceStride stride,
     WriteLatencyMonitor latencyMonitor,
     HostScheduler hostScheduler,
+    BackendIsolation backendIsolation,
     StandbyGrants standbyGrants,
     StandbyLagMonitor lagMonitor,
     LongSupplier localFreeBytes,
@@ -73,6 +75,11 @@ record PrimaryEnvironment(
   @Override
   public HostScheduler getHostScheduler() {
     return hostScheduler;
+  }
+
+  @Override
+  public BackendIsolation getBackendIsolation() {
+    return backendIsolation;
   }
 
   @Override

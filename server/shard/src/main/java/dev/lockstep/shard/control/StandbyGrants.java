@@ -7,6 +7,7 @@ import dev.lockstep.postgres.change.throttle.HostScheduler;
 import dev.lockstep.postgres.change.throttle.HostScheduler.Demand;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcMethod;
+import dev.lockstep.shard.isolation.BulkIsolation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StandbyGrants {
   record Reply(BulkGrant grant, double writesPerSecond) {}
+
+  private record Standby(String nodeName, int shardId) {}
 
   private static final RpcMethod<Demand, Reply> REQUEST_GRANT =
       new RpcMethod<>("RequestBulkGrant", Demand.class, Reply.class, Set.of(NodeRole.SHARD));
@@ -37,18 +40,22 @@ final class StandbyGrants {
   private static final Duration QUIET_REQUEST_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeContext context;
-  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Standby, Peer> peers = new ConcurrentHashMap<>();
 
-  StandbyGrants(NodeContext context, HostScheduler localScheduler) {
+  StandbyGrants(NodeContext context, HostScheduler localScheduler, BulkIsolation isolation) {
     this.context = context;
     context
         .rpcServer()
         .register(
             REQUEST_GRANT,
-            demand ->
-                new Reply(
-                    localScheduler.requestGrant(demand, false),
-                    localScheduler.getWritesPerSecond()));
+            demand -> {
+              Integer shardId = demand.shardId();
+              if (shardId != null && demand.hasRunningTask()) {
+                isolation.renewReplayLease(shardId);
+              }
+              return new Reply(
+                  localScheduler.requestGrant(demand, false), localScheduler.getWritesPerSecond());
+            });
   }
 
   /** Returns the least grant of the other nodes of {@code shardId}, and requests newer ones. */
@@ -57,9 +64,9 @@ final class StandbyGrants {
         context.cluster().getReplicas(shardId).stream()
             .map(NodeConfig::name)
             .filter(name -> !name.equals(context.node().name()))
-            .map(name -> peers.computeIfAbsent(name, Peer::new))
+            .map(name -> peers.computeIfAbsent(new Standby(name, shardId), _ -> new Peer(name)))
             .toList();
-    standbys.forEach(peer -> peer.sendRequestIfDue(demand));
+    standbys.forEach(peer -> peer.sendRequestIfDue(demand.withShardId(shardId)));
     BulkGrant grant = BulkGrant.UNLIMITED;
     for (Peer peer : standbys) {
       grant = grant.limitTo(peer.awaitGrant());
@@ -72,6 +79,7 @@ final class StandbyGrants {
     private BulkGrant grant = BulkGrant.ONE_WORKER;
     private boolean pending;
     private long requestNanos;
+    private long nextWorkNoticeNanos = System.nanoTime();
     private long nextRequestNanos = System.nanoTime();
     private long expiryNanos = nextRequestNanos;
 
@@ -80,9 +88,15 @@ final class StandbyGrants {
     }
 
     synchronized void sendRequestIfDue(Demand demand) {
-      if (!pending && System.nanoTime() - nextRequestNanos >= 0) {
+      // Another change's requests must not keep the standby from learning of bulk work.
+      boolean announcesWork =
+          demand.hasRunningTask() && System.nanoTime() - nextWorkNoticeNanos >= 0;
+      if (!pending && (announcesWork || System.nanoTime() - nextRequestNanos >= 0)) {
         pending = true;
         requestNanos = System.nanoTime();
+        if (demand.hasRunningTask()) {
+          nextWorkNoticeNanos = requestNanos + QUIET_REQUEST_INTERVAL.toNanos();
+        }
         var _ =
             context
                 .rpcClient()

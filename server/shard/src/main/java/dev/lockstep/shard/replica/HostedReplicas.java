@@ -32,6 +32,7 @@ import java.util.function.IntToDoubleFunction;
 /** The replicas of one shard node, each in the directory {@code shard-ID}. Thread-safe. */
 public final class HostedReplicas implements AutoCloseable {
   private final Map<Integer, ShardReplica> replicas;
+  private final Map<Integer, PostgresServer> servers;
   private final CheckpointTuner tuner;
 
   private final PeriodicTask removal;
@@ -43,6 +44,7 @@ public final class HostedReplicas implements AutoCloseable {
       NodeContext context,
       MetadataClient metadata,
       Map<Integer, ShardReplica> replicas,
+      Map<Integer, PostgresServer> servers,
       CheckpointTuner tuner) {
     this.removal =
         new PeriodicTask(
@@ -53,6 +55,7 @@ public final class HostedReplicas implements AutoCloseable {
     this.isolation = new IsolationMonitor(metadata);
     this.tuner = tuner;
     this.replicas = replicas;
+    this.servers = Map.copyOf(servers);
   }
 
   /** Starts supervising every replica that the cluster file assigns to this node. */
@@ -96,7 +99,7 @@ public final class HostedReplicas implements AutoCloseable {
     if (tuning.walShareBytes() > 0) {
       tuner.start();
     }
-    HostedReplicas hosted = new HostedReplicas(context, metadata, replicas, tuner);
+    HostedReplicas hosted = new HostedReplicas(context, metadata, replicas, servers, tuner);
     hosted.removal.start();
     hosted.isolation.start();
     hosted.revocation.start();
@@ -128,6 +131,11 @@ public final class HostedReplicas implements AutoCloseable {
               return changed;
             });
     return hosted;
+  }
+
+  /** Returns the servers by shard id. */
+  public Map<Integer, PostgresServer> getServers() {
+    return servers;
   }
 
   public List<ReplicaStatus> listStatuses() {

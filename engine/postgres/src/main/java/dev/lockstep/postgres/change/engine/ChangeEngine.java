@@ -34,6 +34,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Plans schema changes and opens them on one shard. Thread-safe. */
@@ -45,6 +46,11 @@ public final class ChangeEngine {
   public ChangeEngine(ShardEnvironment environment) {
     this.environment = environment;
     this.dataChecks = new DataChecks(environment);
+  }
+
+  /** Returns why this shard's bulk work is only paced, and not isolated. */
+  public Optional<String> findIsolationProblem() {
+    return environment.getBackendIsolation().findProblem();
   }
 
   public DataChecks getDataChecks() {

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.throttle;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.ChangeControls;
 import java.time.Duration;
 import java.util.Comparator;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits the bulk work that loads one host: that of its own primaries, which share its workers and
  * its copy rate, and that of the primaries which feed its standbys. It follows the write latency of
- * its own primaries. Thread-safe. See journal/host-scheduler.md.
+ * its own primaries, and shares the processors with the other nodes of its machine. Thread-safe.
+ * See journal/host-scheduler.md.
  */
 public final class HostScheduler {
   /**
@@ -22,13 +24,19 @@ public final class HostScheduler {
    *
    * @param requesterId is the same in all requests of one {@code Throttle}
    * @param minBytesPerSecond the copy rate below which latency must not slow the change
-   * @param hasRunningTask whether an index build or a verification is running
+   * @param hasRunningTask whether the change is copying, or running or starting a task
+   * @param shardId is set in a request to a standby
    */
   public record Demand(
       String requesterId,
       ChangeControls controls,
       double minBytesPerSecond,
-      boolean hasRunningTask) {}
+      boolean hasRunningTask,
+      @OptionalField @Nullable Integer shardId) {
+    public Demand withShardId(int id) {
+      return new Demand(requesterId, controls, minBytesPerSecond, hasRunningTask, id);
+    }
+  }
 
   private record Requester(Demand demand, boolean local, long requestNanos) {}
 
@@ -46,11 +54,12 @@ public final class HostScheduler {
 
   private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(3);
 
-  /** A change sends no request while all its tasks are running. */
+  /** A paused change sends no request. */
   private static final Duration REQUESTER_TIMEOUT = Duration.ofHours(1);
 
   private final int maxWorkerCount;
   private final int shardCount;
+  private final MachineQueue machine;
   private final LongSupplier clock;
   private final Map<Integer, WriteLatencyMonitor> monitors = new ConcurrentHashMap<>();
   private final Map<String, Requester> requesters = new HashMap<>();
@@ -64,12 +73,14 @@ public final class HostScheduler {
 
   /** Creates the scheduler of a host in a cluster of {@code shardCount} shards. */
   public HostScheduler(int maxWorkerCount, int shardCount) {
-    this(maxWorkerCount, shardCount, System::nanoTime);
+    this(maxWorkerCount, shardCount, MachineQueue.createUnshared(), System::nanoTime);
   }
 
-  public HostScheduler(int maxWorkerCount, int shardCount, LongSupplier clock) {
+  public HostScheduler(
+      int maxWorkerCount, int shardCount, MachineQueue machine, LongSupplier clock) {
     this.maxWorkerCount = maxWorkerCount;
     this.shardCount = shardCount;
+    this.machine = machine;
     this.clock = clock;
     this.nextChunkNanos = clock.getAsLong();
   }
@@ -98,6 +109,7 @@ public final class HostScheduler {
    */
   public synchronized BulkGrant requestGrant(Demand demand, boolean local) {
     long nowNanos = clock.getAsLong();
+    publishWorkers();
     boolean isFirst =
         !requesters.containsKey(demand.requesterId()) && listActiveRequesters().isEmpty();
     requesters.put(demand.requesterId(), new Requester(demand, local, nowNanos));
@@ -144,11 +156,22 @@ public final class HostScheduler {
     return Math.ceilDiv(Math.min(streamLimit, MAX_STREAM_COUNT), localChangeCount);
   }
 
+  /** Returns whether a copy may start. A node that is working never waits for the other nodes. */
+  public synchronized boolean tryStartCopy() {
+    return machine.isWorking() || machine.tryAdmit();
+  }
+
+  /** Returns whether the other nodes of the machine currently delay this one's bulk work. */
+  public synchronized boolean isWaitingForMachine() {
+    return machine.isWaiting();
+  }
+
   /** Reserves {@code copyNanos} of the host's copy time, and returns the delay until they start. */
   public synchronized long reserveCopyTime(long copyNanos) {
     long nowNanos = clock.getAsLong();
     long delayNanos = Math.max(0, nextChunkNanos - nowNanos);
     nextChunkNanos = nowNanos + delayNanos + copyNanos;
+    machine.publishChunk();
     return delayNanos;
   }
 
@@ -161,7 +184,7 @@ public final class HostScheduler {
   public synchronized int tryAcquireWorkers(
       int workerLimit, int minCount, int usableCount, int waitingTaskCount, boolean isOnlyTask) {
     int freeCount = workerLimit - busyWorkerCount - replayWorkerCount;
-    if (freeCount <= 0 && !isOnlyTask) {
+    if ((freeCount <= 0 && !isOnlyTask) || !machine.tryAdmit()) {
       return 0;
     }
     int freeParallelCount =
@@ -172,13 +195,19 @@ public final class HostScheduler {
             Math.min(freeCount / waitingTaskCount, 1 + parallelCount), minCount, usableCount);
     busyWorkerCount += workerCount;
     runningTaskCount++;
+    publishWorkers();
     return workerCount;
   }
 
   public synchronized void releaseWorkers(int workerCount) {
     busyWorkerCount -= workerCount;
     runningTaskCount--;
+    publishWorkers();
     notifyAll();
+  }
+
+  private void publishWorkers() {
+    machine.publishWorkers(busyWorkerCount);
   }
 
   /** Counts the workers of a replay. A negative {@code workerCount} releases them. */

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 
 /**
  * Keeps the slow writes that bulk work causes on one host within the host's share of the table's
- * budget. Not thread-safe.
+ * budget. Not thread-safe. See journal/bulk-isolation.md.
  *
  * <p>Each decrease follows a trial at the minimum level. Slow writes that persist in the trial have
  * another cause: they become the background, which is not charged, and the level is restored.
@@ -42,7 +42,7 @@ public final class LatencyController {
   private static final int MAX_EXCEEDED_WINDOW_COUNT = 3;
 
   /** It starts at once if one window spends this many seconds of the whole table's budget. */
-  private static final double MAX_BURST_SECONDS = 5;
+  private static final double MAX_BURST_SECONDS = 20;
 
   /** Covers the sampling error of the background. */
   private static final double BACKGROUND_MARGIN = 2;

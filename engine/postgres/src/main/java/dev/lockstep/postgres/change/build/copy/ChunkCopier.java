@@ -71,7 +71,10 @@ public final class ChunkCopier {
     try {
       ParallelTasks.runTasks(
           CopyStreams.MAX_STREAMS_PER_PARTITION,
-          streamIndex -> runStream(streamIndex, maxBlockCount, bytesPerBlock));
+          streamIndex ->
+              context
+                  .throttle()
+                  .runIsolated(() -> runStream(streamIndex, maxBlockCount, bytesPerBlock)));
     } finally {
       context.streams().removePartition(checkpoint.tables());
     }

@@ -100,7 +100,13 @@ public final class FrozenCopier {
       if (context.connections().callWithConnection(this::supportsBinaryCopy)) {
         context.throttle().awaitChunk(0);
         provisional = supportsShortSnapshots && !updateRate.sampleRate();
-        return context.connections().callInTransaction(Durability.REPLICATED, this::importBlocks);
+        return context
+            .throttle()
+            .callIsolated(
+                () ->
+                    context
+                        .connections()
+                        .callInTransaction(Durability.REPLICATED, this::importBlocks));
       }
     } catch (SQLException failure) {
       LOG.warn(
