@@ -60,8 +60,13 @@ final class RemoteCopier {
     Checkpoint before = replay.getCheckpoint();
     long endBlock = replay.advanceWatermark();
     if (endBlock >= before.startBlock()) {
-      replay.commitCheckpoint(
-          Durability.REPLICATED, connection -> copyStream(connection, before, endBlock));
+      context
+          .throttle()
+          .runIsolated(
+              () ->
+                  replay.commitCheckpoint(
+                      Durability.REPLICATED,
+                      connection -> copyStream(connection, before, endBlock)));
     }
     return !replay.getCheckpoint().equals(before);
   }

@@ -8,6 +8,7 @@ import dev.lockstep.postgres.change.PeerServers;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.throttle.BackendIsolation;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -23,9 +24,6 @@ final class SourceServers implements AutoCloseable {
   /** Bound how long a paused or unreachable target holds a snapshot or a lock on its source. */
   private static final Map<String, String> SOURCE_TIMEOUTS =
       Map.of("idle_in_transaction_session_timeout", "20s", "tcp_user_timeout", "20s");
-
-  /** The source's agents lower the priority of the backends with this name. */
-  private static final String BULK_APPLICATION_NAME = "lockstep-bulk";
 
   /** About 3,000 writes per second. */
   private static final double BUSY_WAL_BYTES_PER_SECOND = 1 << 20;
@@ -104,7 +102,7 @@ final class SourceServers implements AutoCloseable {
 
   private ChangeConnections createBulkConnections(ConnectionSource server) {
     Map<String, String> bulkSettings = new HashMap<>(settings);
-    bulkSettings.put("application_name", BULK_APPLICATION_NAME);
+    bulkSettings.put("application_name", BackendIsolation.APPLICATION_NAME_PREFIX);
     return new ChangeConnections(server, layout, new SessionSettings(bulkSettings));
   }
 
