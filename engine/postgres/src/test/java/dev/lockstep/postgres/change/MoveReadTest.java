@@ -120,6 +120,46 @@ class MoveReadTest {
     assertThat(scanCount.get()).isGreaterThan(5);
   }
 
+  /**
+   * The replay puts rows that have no log entry into blocks that the copy's scan has yet to read.
+   */
+  @Test
+  void verificationSkipsTheRowsThatAreInsertedMeanwhile() throws Exception {
+    move.buildChange(DDL, Strategy.COPY);
+    move.reopenTarget();
+    TableFixture table = move.getTable();
+    Connection target = table.openSession(TARGET.getAgentLogin());
+    Jdbc.execute(
+        target,
+        "UPDATE %1$s SET n = n WHERE id %% 2 = 1; UPDATE %2$s_i2.%2$s_i2_checkpoints SET phase = 'CATCHING_UP'"
+            .formatted(move.getIncomingTable(), table.getLiveNamespace()));
+    Jdbc.execute(target, "VACUUM " + move.getIncomingTable());
+    AtomicBoolean inserted = new AtomicBoolean();
+    table
+        .getEnvironment()
+        .setStatementListener(
+            script -> {
+              if (script.contains(HASH_SCAN)) {
+                insertAndAwaitReplay(inserted, target);
+              }
+            });
+
+    move.getTarget().startBuild();
+    waitUntilReady(move.getTarget());
+
+    assertThat(inserted).isTrue();
+    move.commitAndCompare(LAST_WRITE);
+  }
+
+  private synchronized void insertAndAwaitReplay(AtomicBoolean inserted, Connection target)
+      throws SQLException {
+    if (!inserted.getAndSet(true)) {
+      move.executeWrite("INSERT INTO t SELECT 0, i, i FROM generate_series(30001, 40000) i");
+      String query = "SELECT count(*) FROM " + move.getIncomingTable() + " WHERE id > 30000";
+      waitUntil(() -> Jdbc.queryOne(target, query, row -> row.getLong(1)) == 10_000);
+    }
+  }
+
   private synchronized void writeRows(int number) throws SQLException {
     move.executeWrite(
         """
