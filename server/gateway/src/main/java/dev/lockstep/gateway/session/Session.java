@@ -22,6 +22,7 @@ import dev.lockstep.wire.link.SessionOwner;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -332,18 +333,29 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
         if (!current.getParticipants().undoAttempt(failure)) {
           throw failure;
         }
-        backoff =
-            backoff == null || failure.hasYieldedToChange()
-                ? new Backoff(startNanos, failure)
-                : backoff;
-        awaitRetry(backoff, failure, router.getCatalog().version());
+        if (failure.hasYieldedToChange()) {
+          checkLockWaitAllowed(startNanos);
+        } else {
+          backoff = backoff == null ? new Backoff(startNanos, failure) : backoff;
+          awaitRetry(backoff, failure, router.getCatalog().version());
+        }
       } catch (PostgresException error) {
         if (!LinkException.isYieldToChange(error)
             || !current.getParticipants().undoAttempt(LinkException.createYieldToChange())) {
           throw error;
         }
-        cancellation.checkNotRequested();
+        checkLockWaitAllowed(startNanos);
       }
+    }
+  }
+
+  /** Each repetition of a lock wait restarts the timeouts on its shard. */
+  private void checkLockWaitAllowed(long startNanos) {
+    cancellation.checkWaitAllowed();
+    Duration timeout = getSessionSettings().getTimeout("lock_timeout");
+    if (!timeout.isZero() && System.nanoTime() - startNanos > timeout.toNanos()) {
+      throw new PostgresException(
+          SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
     }
   }
 
