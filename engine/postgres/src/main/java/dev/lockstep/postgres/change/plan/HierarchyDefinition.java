@@ -150,11 +150,12 @@ public record HierarchyDefinition(
               layout.shadowNamespace(),
               layout.liveNamespace()));
     }
+    GrantBatch grants = new GrantBatch();
     for (RelationDefinition relation : relations) {
-      statements.addAll(
-          relation.buildCreateStatements(
-              layout, qualifyName(relation.namespace(), relation.name()) + " INCLUDING COMMENTS"));
+      String likeClause = qualifyName(relation.namespace(), relation.name()) + " INCLUDING COMMENTS";
+      statements.addAll(grants.deferGrants(relation.buildCreateStatements(layout, likeClause)));
     }
+    statements.addAll(grants.buildStatements());
     List<IndexDefinition> ordered =
         indexes.stream().sorted(IndexDefinition.CREATION_ORDER).toList();
     // The parent is last, so that its indexes adopt those of the partitions under their own names.

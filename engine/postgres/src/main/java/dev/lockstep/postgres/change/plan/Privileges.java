@@ -14,6 +14,9 @@ import java.util.List;
  * SQL expression, and so is its result.
  */
 public final class Privileges {
+  /** Starts the script of a grant whose grantor is not the owner. */
+  static final String SET_GRANTOR = "SET LOCAL ROLE ";
+
   private static final String CAN_SET_GRANTOR =
       """
       pg_has_role(grantor,
@@ -151,7 +154,7 @@ public final class Privileges {
     return statements.stream()
         .map(
             statement ->
-                layout.sharesNamespace() && statement.startsWith("SET LOCAL ROLE ")
+                layout.sharesNamespace() && statement.startsWith(SET_GRANTOR)
                     ? "GRANT USAGE ON SCHEMA %1$s TO PUBLIC; %2$s; REVOKE USAGE ON SCHEMA %1$s FROM PUBLIC"
                         .formatted(Sql.quoteIdentifier(layout.shadowNamespace()), statement)
                     : statement)
