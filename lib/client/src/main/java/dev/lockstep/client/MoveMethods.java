@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The methods of a shard's primary that plan and complete moves. */
 public final class MoveMethods {
-  /** Measures the partitions of all tables, which takes a second. */
+  /** Starts the second of the next {@link #MEASURE_PARTITIONS}, and returns at once. */
+  public static final RpcMethod<Integer, Boolean> START_MEASUREMENT =
+      new RpcMethod<>("StartMeasurement", Integer.class, Boolean.class, Set.of(NodeRole.GATEWAY));
+
+  /** Measures the partitions of all tables, which takes up to a second. */
   public static final RpcMethod<Integer, PartitionLoads> MEASURE_PARTITIONS =
       new RpcMethod<>(
           "MeasurePartitions", Integer.class, PartitionLoads.class, Set.of(NodeRole.GATEWAY));

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.model.Topology;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.SqlState;
@@ -36,6 +37,22 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
 
   /** A plan with its moves, and the estimates in which the targets need the space for them. */
   record Result(ChangePlan plan, List<ShardEstimate> estimates) {}
+
+  /**
+   * Lets the primaries measure their write rates while the change is planned, and opens the
+   * connections to them. It awaits no reply: a primary that misses the request measures on demand.
+   */
+  void startMeasurements(Table table, Topology topology, Relocation relocation) {
+    if (relocation == Relocation.NEVER || table.isAdopted()) {
+      return;
+    }
+    for (int shardId : topology.listMemberIds()) {
+      String primary = topology.getShard(shardId).primary();
+      if (primary != null) {
+        var _ = rpc.callAsync(primary, MoveMethods.START_MEASUREMENT, shardId, CALL_TIMEOUT);
+      }
+    }
+  }
 
   /**
    * Under AUTO, partitions that cannot move are built where they are, and the plan states why.

@@ -134,6 +134,20 @@ class PropertyPreservationTest {
   }
 
   @Test
+  void preservesGrantsThatDifferBetweenPartitions() throws Exception {
+    try (TableFixture table = createTableInPublicNamespace()) {
+      table.executeOnBoth(
+          """
+          GRANT SELECT, INSERT ON t, p0, p1 TO auditor;
+          GRANT UPDATE ON p1, p2 TO auditor WITH GRANT OPTION;
+          GRANT DELETE ON p2 TO analyst, PUBLIC;
+          ALTER TABLE p2 RENAME TO "p ""2"" TO auditor"
+          """);
+      table.commitAndCompare(table.beginChange(REWRITE));
+    }
+  }
+
+  @Test
   void refusesACopyIfTheAgentCannotActAsAGrantor() throws Exception {
     try (TableFixture table = createTableInPublicNamespace()) {
       table.executeOnBoth("GRANT SELECT ON t TO auditor WITH GRANT OPTION");

@@ -89,6 +89,12 @@ public final class ControlService implements PrimaryLifecycle {
         DryRunMethods.POLL_DATA_CHECK,
         request -> getPrimary(request.shardId()).getPreflight().pollDataCheck(request));
     server.register(
+        MoveMethods.START_MEASUREMENT,
+        shardId -> {
+          getPrimary(shardId).getPreflight().meter().startMeasurement();
+          return true;
+        });
+    server.register(
         MoveMethods.MEASURE_PARTITIONS,
         shardId -> getPrimary(shardId).getPreflight().measurePartitions());
     server.register(

@@ -1,5 +1,8 @@
 package dev.lockstep.shard.control;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.model.ColumnSetting;
 import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.postgres.ConnectionSource;
@@ -13,15 +16,28 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
-/** Measures the size and the write rate of a shard's partitions. */
+/** Measures the size and the write rate of a shard's partitions. Thread-safe. */
 final class PartitionMeter {
   /** A backend reports its counters once per second. */
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
+  private static final Duration MAX_BASELINE_AGE = Duration.ofSeconds(5);
+
+  private static final String WRITE_COUNT =
+      """
+      pg_stat_get_tuples_inserted(relation) + pg_stat_get_tuples_updated(relation) + pg_stat_get_tuples_deleted(relation)
+      """;
+
+  private static final String FROM_PARTITIONS =
+      """
+      FROM lockstep.managed_partition JOIN lockstep.managed_table USING (table_id),
+        to_regclass(format('%I.%I', coalesce(adopted_namespace, 'lockstep_t' || table_id), partition_name)) relation
+      WHERE relation IS NOT NULL
+      """;
+
   private static final String QUERY =
       """
-      SELECT partition_id, pg_total_relation_size(relation),
-        pg_stat_get_tuples_inserted(relation) + pg_stat_get_tuples_updated(relation) + pg_stat_get_tuples_deleted(relation),
+      SELECT partition_id, relation::bigint, pg_total_relation_size(relation), %s,
         ARRAY(SELECT unnest(ARRAY[parent.relname, child.relname]::text[])
           FROM pg_index JOIN pg_inherits ON inhrelid = indexrelid
             JOIN pg_class parent ON parent.oid = inhparent JOIN pg_class child ON child.oid = inhrelid
@@ -32,29 +48,47 @@ final class PartitionMeter {
             JOIN pg_attribute parent ON (parent.attrelid, parent.attname) = (inhparent, a.attname)
           WHERE a.attrelid = relation AND a.attnum > 0 AND NOT a.attisdropped
             AND (a.attstattarget >= 0 OR a.attcompression <> parent.attcompression)) AS column_settings
-      FROM lockstep.managed_partition JOIN lockstep.managed_table USING (table_id),
-        to_regclass(format('%I.%I', coalesce(adopted_namespace, 'lockstep_t' || table_id), partition_name)) relation
-      WHERE relation IS NOT NULL
-      """;
+      %s
+      """.formatted(WRITE_COUNT, FROM_PARTITIONS);
+
+  /** Takes no lock on a partition. */
+  private static final String QUERY_WRITE_COUNTS =
+      "SELECT relation::bigint, " + WRITE_COUNT + FROM_PARTITIONS;
+
+  /** The write counts at {@code timeNanos}, by object id. A swap replaces the ids. */
+  private record Baseline(long timeNanos, Map<Long, Long> writeCounts) {
+    Duration getAge() {
+      return Duration.ofNanos(System.nanoTime() - timeNanos);
+    }
+  }
 
   private record Sample(
       long partitionId,
+      long oid,
       long bytes,
       long writeCount,
       List<String> indexNamePairs,
       List<ColumnSetting> columnSettings) {}
 
-  private PartitionMeter() {}
+  private final ConnectionSource source;
+  private final AtomicReference<@Nullable Baseline> pendingBaseline = new AtomicReference<>();
 
-  static List<PartitionLoad> measurePartitions(ConnectionSource source)
-      throws SQLException, InterruptedException {
+  PartitionMeter(ConnectionSource source) {
+    this.source = source;
+  }
+
+  /** Starts the interval of the next {@link #measurePartitions}, which waits only for its rest. */
+  void startMeasurement() throws SQLException {
     try (Connection connection = source.openConnection()) {
-      long startNanos = System.nanoTime();
-      Map<Long, Long> earlierCounts =
-          readSamples(connection).stream()
-              .collect(Collectors.toMap(Sample::partitionId, Sample::writeCount));
-      Thread.sleep(SAMPLE_INTERVAL);
-      double seconds = (System.nanoTime() - startNanos) / 1e9;
+      pendingBaseline.set(readBaseline(connection));
+    }
+  }
+
+  List<PartitionLoad> measurePartitions() throws SQLException, InterruptedException {
+    try (Connection connection = source.openConnection()) {
+      Baseline baseline = selectBaseline(readBaseline(connection));
+      TimeUnit.NANOSECONDS.sleep(SAMPLE_INTERVAL.minus(baseline.getAge()).toNanos());
+      double seconds = baseline.getAge().toNanos() / 1e9;
       return readSamples(connection).stream()
           .map(
               sample ->
@@ -64,7 +98,7 @@ final class PartitionMeter {
                       Math.max(
                               0,
                               sample.writeCount()
-                                  - earlierCounts.getOrDefault(sample.partitionId(), 0L))
+                                  - baseline.writeCounts().getOrDefault(sample.oid(), 0L))
                           / seconds,
                       sample.indexNamePairs().stream()
                           .gather(Gatherers.windowFixed(2))
@@ -72,6 +106,25 @@ final class PartitionMeter {
                       sample.columnSettings()))
           .toList();
     }
+  }
+
+  /** Returns the pending baseline if it is recent and has every partition of {@code current}. */
+  private Baseline selectBaseline(Baseline current) {
+    Baseline pending = pendingBaseline.getAndSet(null);
+    return pending != null
+            && pending.getAge().compareTo(MAX_BASELINE_AGE) <= 0
+            && pending.writeCounts().keySet().containsAll(current.writeCounts().keySet())
+        ? pending
+        : current;
+  }
+
+  private static Baseline readBaseline(Connection connection) throws SQLException {
+    return new Baseline(
+        System.nanoTime(),
+        Jdbc.queryList(
+                connection, QUERY_WRITE_COUNTS, row -> Map.entry(row.getLong(1), row.getLong(2)))
+            .stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 
   private static List<Sample> readSamples(Connection connection) throws SQLException {
@@ -83,6 +136,7 @@ final class PartitionMeter {
                 row.getLong(1),
                 row.getLong(2),
                 row.getLong(3),
+                row.getLong(4),
                 VerbatimSql.getStrings(row, "index_names"),
                 VerbatimSql.getStrings(row, "column_settings").stream()
                     .gather(Gatherers.windowFixed(3))

@@ -34,7 +34,8 @@ record PreflightHandler(
     ChangeEngine engine,
     LocalState state,
     ViewReader views,
-    OperationDispatcher dispatcher) {
+    OperationDispatcher dispatcher,
+    PartitionMeter meter) {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(4);
 
   PlanResult planChange(PlanRequest request) throws SQLException, InterruptedException {
@@ -96,7 +97,7 @@ record PreflightHandler(
   }
 
   MoveMethods.PartitionLoads measurePartitions() throws SQLException, InterruptedException {
-    return new MoveMethods.PartitionLoads(PartitionMeter.measurePartitions(environment));
+    return new MoveMethods.PartitionLoads(meter.measurePartitions());
   }
 
   MoveMethods.MoveCheck checkMoves(EstimateRequest request)

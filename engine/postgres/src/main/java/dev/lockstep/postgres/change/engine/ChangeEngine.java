@@ -1,5 +1,8 @@
 package dev.lockstep.postgres.change.engine;
 
+import dev.lockstep.postgres.change.ParallelTasks;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ExecutionException;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
@@ -94,13 +97,23 @@ public final class ChangeEngine {
    *     require a copy
    */
   public ShardEstimate estimateChange(int shardId, TableLayout layout, ChangePlan plan)
-      throws SQLException {
+      throws SQLException, InterruptedException {
     if (plan.statements().isEmpty()) {
       return ChangeEstimator.estimateTarget(environment, shardId);
     }
-    NewDependencies.checkShard(environment, shardId, layout, plan);
-    StrategySelector.checkPartitions(environment, layout, plan);
-    return ChangeEstimator.estimateChange(environment, shardId, layout, plan);
+    // Each uses its own empty copy. A failed check takes precedence over a failed estimate.
+    FutureTask<ShardEstimate> estimate =
+        new FutureTask<>(() -> ChangeEstimator.estimateChange(environment, shardId, layout, plan));
+    Thread estimator = Thread.ofVirtual().name("estimate-" + layout.tableName()).start(estimate);
+    try {
+      NewDependencies.checkShard(environment, shardId, layout, plan);
+      StrategySelector.checkPartitions(environment, layout, plan);
+      return estimate.get();
+    } catch (ExecutionException failure) {
+      throw ParallelTasks.unwrapFailure(failure);
+    } finally {
+      ParallelTasks.stopThreads(List.of(estimator));
+    }
   }
 
   /**

@@ -27,7 +27,9 @@ public final class NewDependencies {
       throws SQLException {
     List<String> definitions =
         new ArrayList<>(TableDependencies.readDefinitions(connection, layout.getShadowTable()));
-    definitions.removeAll(TableDependencies.readDefinitions(connection, layout.getLiveTable()));
+    if (!definitions.isEmpty()) {
+      definitions.removeAll(TableDependencies.readDefinitions(connection, layout.getLiveTable()));
+    }
     Map<String, String> result = new HashMap<>(constants);
     if (!definitions.isEmpty()) {
       result.put(KEY, String.join("; ", definitions));
