@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.inplace;
 
+import dev.lockstep.postgres.change.SortMemory;
 import static dev.lockstep.core.Sql.quoteLiteral;
 
 import dev.lockstep.core.SqlState;
@@ -23,8 +24,6 @@ import java.util.stream.Collectors;
  * is its own checkpoint. Thread-safe.
  */
 record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
-  private static final int SORT_MEMORY_MIB_PER_WORKER = 64;
-
   private static final String QUERY_INDEXES =
       """
       SELECT relname, indisvalid, format('%s.%I', relnamespace::regnamespace, relname)
@@ -107,14 +106,16 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
                   name,
                   layout.workNamespace());
           if (!valid.orElse(false)) {
+            String statement = index.buildCreateStatement(namespaces, true);
+            Jdbc.execute(connection, "SET lock_timeout = 0");
             Jdbc.execute(
                 connection,
-                "SET lock_timeout = 0; SET max_parallel_maintenance_workers = %d; SET maintenance_work_mem = '%dMB'"
-                    .formatted(workerCount - 1, workerCount * SORT_MEMORY_MIB_PER_WORKER));
+                "SET max_parallel_maintenance_workers = %d; SET maintenance_work_mem = '%dMB'"
+                    .formatted(workerCount - 1, SortMemory.computeMebibytes(connection, statement, workerCount)));
             if (valid.isPresent()) {
               Jdbc.execute(connection, "DROP INDEX CONCURRENTLY IF EXISTS " + name);
             }
-            createIndex(connection, index, namespaces);
+            createIndex(connection, index, statement);
           }
           Jdbc.execute(connection, "SELECT pg_advisory_unlock_all()");
           return true;
@@ -122,10 +123,10 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
   }
 
   private static void createIndex(
-      Connection connection, PartitionIndex index, PartitionNamespaces namespaces)
+      Connection connection, PartitionIndex index, String statement)
       throws SQLException {
     try {
-      Jdbc.execute(connection, index.buildCreateStatement(namespaces, true));
+      Jdbc.execute(connection, statement);
     } catch (SQLException failure) {
       throw SqlState.DUPLICATE_TABLE.equals(failure.getSQLState())
           ? new SQLException(

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.build.copy;
 
+import dev.lockstep.postgres.change.SortMemory;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
 import dev.lockstep.core.Sql;
@@ -28,9 +29,6 @@ import java.util.stream.Stream;
  * partition is detached in between, because an attached one must have its parent's indexes.
  */
 public final class ShadowIndexes {
-  /** A larger sort exceeds the processor caches, and is slower: see journal/host-scheduler.md. */
-  private static final int SORT_MEMORY_MIB_PER_WORKER = 64;
-
   private final BuildContext context;
   private final PartitionTables partition;
 
@@ -159,7 +157,7 @@ public final class ShadowIndexes {
                       List.of(
                           "SET LOCAL max_parallel_maintenance_workers = " + (workerCount - 1),
                           "SET LOCAL maintenance_work_mem = '"
-                              + (workerCount * SORT_MEMORY_MIB_PER_WORKER)
+                              + SortMemory.computeMebibytes(connection, statement, workerCount)
                               + "MB'",
                           IndexDefinition.CLEAR_DEFAULT_TABLESPACE,
                           statement));

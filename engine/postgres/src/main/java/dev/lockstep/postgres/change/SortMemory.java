@@ -1,0 +1,50 @@
+package dev.lockstep.postgres.change;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.Token;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Selects the maintenance_work_mem of an index build. A sort is fastest with the least memory that
+ * still merges its runs in one pass, because it then fits the processor's caches. See
+ * journal/work-per-row.md.
+ */
+public final class SortMemory {
+  private static final int MIN_MEBIBYTES = 4;
+  private static final int MAX_MEBIBYTES_PER_WORKER = 64;
+
+  /** The buffers that PostgreSQL allocates for each run of a merge. */
+  private static final double BYTES_PER_MERGED_RUN = 272 << 10;
+
+  private SortMemory() {}
+
+  /**
+   * Returns the MiB for {@code script}, which has CREATE INDEX statements for one table with a
+   * qualified name. A parallel build needs 32 MiB for each worker, and other methods than B-tree
+   * use the memory for more than a sort.
+   */
+  public static int computeMebibytes(Connection connection, String script, int workerCount)
+      throws SQLException {
+    List<Token> tokens = Lexer.tokenize(script);
+    if (workerCount > 1
+        || findWords(tokens, "using").anyMatch(index -> !tokens.get(index + 1).isWord("btree"))) {
+      return workerCount * MAX_MEBIBYTES_PER_WORKER;
+    }
+    int onIndex = findWords(tokens, "on").findFirst().orElseThrow();
+    String table = script.substring(tokens.get(onIndex + 1).start(), tokens.get(onIndex + 3).end());
+    // The size of the heap is the estimate of the sort's input.
+    long heapBytes =
+        Jdbc.queryOne(
+            connection, "SELECT pg_relation_size(?::regclass)", row -> row.getLong(1), table);
+    double mebibytes = Math.sqrt(heapBytes * BYTES_PER_MERGED_RUN) / (1 << 20);
+    return Math.clamp((long) Math.ceil(mebibytes), MIN_MEBIBYTES, MAX_MEBIBYTES_PER_WORKER);
+  }
+
+  private static IntStream findWords(List<Token> tokens, String word) {
+    return IntStream.range(0, tokens.size()).filter(index -> tokens.get(index).isWord(word));
+  }
+}
