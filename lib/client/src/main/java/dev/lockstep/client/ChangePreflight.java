@@ -36,7 +36,9 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
   ChangePreview previewChange(Table table, ChangeRequest request) throws InterruptedException {
     Topology topology = cache.refreshTopology();
     Thread.startVirtualThread(
-        () -> new MovePreflight(rpc, shards).startMeasurements(table, topology, request.relocation()));
+        () ->
+            new MovePreflight(rpc, shards)
+                .startMeasurements(table, topology, request.relocation()));
     return previewOnShards(table, request, topology, topology.listMemberIds());
   }
 

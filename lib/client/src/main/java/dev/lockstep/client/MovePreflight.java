@@ -1,6 +1,5 @@
 package dev.lockstep.client;
 
-import dev.lockstep.core.model.Topology;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.SqlState;
@@ -14,6 +13,7 @@ import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.Topology;
 import dev.lockstep.core.move.MovePlanner;
 import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.core.move.ShardLoad;

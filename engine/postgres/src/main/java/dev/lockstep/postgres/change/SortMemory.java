@@ -17,8 +17,15 @@ public final class SortMemory {
   private static final int MIN_MEBIBYTES = 4;
   private static final int MAX_MEBIBYTES_PER_WORKER = 64;
 
-  /** The buffers that PostgreSQL allocates for each run of a merge. */
-  private static final double BYTES_PER_MERGED_RUN = 272 << 10;
+  /**
+   * A merge needs 272 KiB for each run, and the heap's size is the estimate of the input. Under a
+   * temp_file_limit, a sort that fits the maximum must not spill.
+   */
+  private static final String QUERY_MEBIBYTES =
+      """
+      SELECT CASE WHEN current_setting('temp_file_limit') <> '-1' THEN 'Infinity'
+        ELSE sqrt(pg_relation_size(?::regclass)::float8 * 272 * 1024) / 1048576 END
+      """;
 
   private SortMemory() {}
 
@@ -36,11 +43,7 @@ public final class SortMemory {
     }
     int onIndex = findWords(tokens, "on").findFirst().orElseThrow();
     String table = script.substring(tokens.get(onIndex + 1).start(), tokens.get(onIndex + 3).end());
-    // The size of the heap is the estimate of the sort's input.
-    long heapBytes =
-        Jdbc.queryOne(
-            connection, "SELECT pg_relation_size(?::regclass)", row -> row.getLong(1), table);
-    double mebibytes = Math.sqrt(heapBytes * BYTES_PER_MERGED_RUN) / (1 << 20);
+    double mebibytes = Jdbc.queryOne(connection, QUERY_MEBIBYTES, row -> row.getDouble(1), table);
     return Math.clamp((long) Math.ceil(mebibytes), MIN_MEBIBYTES, MAX_MEBIBYTES_PER_WORKER);
   }
 

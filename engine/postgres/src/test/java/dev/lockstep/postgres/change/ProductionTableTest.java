@@ -303,7 +303,8 @@ class ProductionTableTest {
             .formatted(code));
   }
 
-  private ChangePlan runPreflight(Strategy strategy, String ddl) throws SQLException, InterruptedException {
+  private ChangePlan runPreflight(Strategy strategy, String ddl)
+      throws SQLException, InterruptedException {
     ChangePlan plan = table.setStrategy(strategy).planChange(ddl, Map.of());
     var _ = table.getEngine().estimateChange(0, table.getLayout(), plan);
     return plan;

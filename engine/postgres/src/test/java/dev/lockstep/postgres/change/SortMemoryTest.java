@@ -16,8 +16,10 @@ class SortMemoryTest {
     try (Connection connection = POSTGRES.getAdminLogin().openConnection()) {
       Jdbc.execute(
           connection,
-          "CREATE UNLOGGED TABLE public.\"on using\" (id int, v char(1000)) WITH (fillfactor = 10)");
-      String script = "CREATE INDEX \"on\" ON public.\"on using\" USING btree (id) WHERE v > 'using'";
+          "CREATE UNLOGGED TABLE public.\"on using\" (id int, v char(1000)) WITH (fillfactor ="
+              + " 10)");
+      String script =
+          "CREATE INDEX \"on\" ON public.\"on using\" USING btree (id) WHERE v > 'using'";
       assertThat(SortMemory.computeMebibytes(connection, script, 1)).isEqualTo(4);
 
       // One row for each block gives 78 MiB.
@@ -26,6 +28,9 @@ class SortMemoryTest {
       assertThat(SortMemory.computeMebibytes(connection, script, 2)).isEqualTo(128);
       String withHashIndex = script + ";\n" + script.replace("btree", "hash");
       assertThat(SortMemory.computeMebibytes(connection, withHashIndex, 1)).isEqualTo(64);
+
+      Jdbc.execute(connection, "SET temp_file_limit = '1MB'");
+      assertThat(SortMemory.computeMebibytes(connection, script, 1)).isEqualTo(64);
     }
   }
 }

@@ -1,8 +1,5 @@
 package dev.lockstep.shard.control;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.model.ColumnSetting;
 import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.postgres.ConnectionSource;
@@ -13,8 +10,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the size and the write rate of a shard's partitions. Thread-safe. */
 final class PartitionMeter {
@@ -49,7 +49,8 @@ final class PartitionMeter {
           WHERE a.attrelid = relation AND a.attnum > 0 AND NOT a.attisdropped
             AND (a.attstattarget >= 0 OR a.attcompression <> parent.attcompression)) AS column_settings
       %s
-      """.formatted(WRITE_COUNT, FROM_PARTITIONS);
+      """
+          .formatted(WRITE_COUNT, FROM_PARTITIONS);
 
   /** Takes no lock on a partition. */
   private static final String QUERY_WRITE_COUNTS =

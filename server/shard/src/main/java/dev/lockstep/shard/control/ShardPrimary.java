@@ -110,7 +110,9 @@ final class ShardPrimary implements AutoCloseable {
             new CatalogReconciler(
                 state, catalogStore, environment, dataService, scheduler, unrecordedRelations));
     steps = new StepHandler(primary, state, store, views, scheduler, dispatcher);
-    preflight = new PreflightHandler(environment, engine, state, views, dispatcher, new PartitionMeter(environment));
+    preflight =
+        new PreflightHandler(
+            environment, engine, state, views, dispatcher, new PartitionMeter(environment));
     dropVoter = new DropVoter(state, store, environment);
     maintenance =
         new MaintenanceRunner(

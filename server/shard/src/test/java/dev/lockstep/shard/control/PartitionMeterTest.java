@@ -38,7 +38,8 @@ class PartitionMeterTest {
   void ignoresTheRowsOfACopyThatReplacedThePartition() throws Exception {
     meter.startMeasurement();
     executeAndFlushCounters(
-        "DROP TABLE lockstep_t1.p; CREATE TABLE lockstep_t1.p AS SELECT generate_series(1, 100) id");
+        "DROP TABLE lockstep_t1.p; CREATE TABLE lockstep_t1.p AS SELECT generate_series(1, 100)"
+            + " id");
     assertThat(measureWriteRate()).isZero();
   }
 

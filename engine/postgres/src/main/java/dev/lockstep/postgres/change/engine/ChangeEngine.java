@@ -1,8 +1,5 @@
 package dev.lockstep.postgres.change.engine;
 
-import dev.lockstep.postgres.change.ParallelTasks;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.ExecutionException;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
@@ -12,6 +9,7 @@ import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.PeerServers;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
@@ -38,6 +36,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /** Plans schema changes and opens them on one shard. Thread-safe. */

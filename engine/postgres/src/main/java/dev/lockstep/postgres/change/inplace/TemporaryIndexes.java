@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.inplace;
 
-import dev.lockstep.postgres.change.SortMemory;
 import static dev.lockstep.core.Sql.quoteLiteral;
 
 import dev.lockstep.core.SqlState;
@@ -8,6 +7,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.PartitionNamespaces;
+import dev.lockstep.postgres.change.SortMemory;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -111,7 +111,9 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
             Jdbc.execute(
                 connection,
                 "SET max_parallel_maintenance_workers = %d; SET maintenance_work_mem = '%dMB'"
-                    .formatted(workerCount - 1, SortMemory.computeMebibytes(connection, statement, workerCount)));
+                    .formatted(
+                        workerCount - 1,
+                        SortMemory.computeMebibytes(connection, statement, workerCount)));
             if (valid.isPresent()) {
               Jdbc.execute(connection, "DROP INDEX CONCURRENTLY IF EXISTS " + name);
             }
@@ -122,8 +124,7 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
         });
   }
 
-  private static void createIndex(
-      Connection connection, PartitionIndex index, String statement)
+  private static void createIndex(Connection connection, PartitionIndex index, String statement)
       throws SQLException {
     try {
       Jdbc.execute(connection, statement);

@@ -152,7 +152,8 @@ public record HierarchyDefinition(
     }
     GrantBatch grants = new GrantBatch();
     for (RelationDefinition relation : relations) {
-      String likeClause = qualifyName(relation.namespace(), relation.name()) + " INCLUDING COMMENTS";
+      String likeClause =
+          qualifyName(relation.namespace(), relation.name()) + " INCLUDING COMMENTS";
       statements.addAll(grants.deferGrants(relation.buildCreateStatements(layout, likeClause)));
     }
     statements.addAll(grants.buildStatements());

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.build.copy;
 
-import dev.lockstep.postgres.change.SortMemory;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
 import dev.lockstep.core.Sql;
@@ -9,6 +8,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.SortMemory;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
