@@ -17,6 +17,7 @@ interface StatementListener {
   }
 
   /** Wraps a {@link Connection} or a {@link Statement}. Prepared statements are not reported. */
+  @SuppressWarnings("ReferenceEquality") // A call of proxy.equals would recurse.
   default <T> T createProxy(Class<T> type, T delegate) {
     return type.cast(
         Proxy.newProxyInstance(
