@@ -93,18 +93,26 @@ public final class ChangeClient {
    */
   public Change submitChange(ChangeRequest request, Runnable beforeSubmit)
       throws InterruptedException {
+    ChangeCommand.Submit submission = prepareChange(request);
+    beforeSubmit.run();
+    return submitPreparedChange(submission);
+  }
+
+  /** Validates and plans {@code request} without an effect, so a caller may abandon this call. */
+  public ChangeCommand.Submit prepareChange(ChangeRequest request) throws InterruptedException {
     Optional<ChangeCommand.Submit> repeated = findRepeatedSubmission(request);
-    ChangeCommand.Submit submission;
     try {
-      submission =
-          repeated.isPresent()
-              ? repeated.get()
-              : prepareSubmission(request.changeId(), request.options(), previewChange(request));
+      return repeated.isPresent()
+          ? repeated.get()
+          : prepareSubmission(request.changeId(), request.options(), previewChange(request));
     } catch (SqlException refusal) {
       // A concurrent request with the same id can be the cause of the refusal.
-      submission = findRepeatedSubmission(request).orElseThrow(() -> refusal);
+      return findRepeatedSubmission(request).orElseThrow(() -> refusal);
     }
-    beforeSubmit.run();
+  }
+
+  /** Submits a result of {@link #prepareChange}. */
+  public Change submitPreparedChange(ChangeCommand.Submit submission) throws InterruptedException {
     return executeCommand(submission, DEFAULT_QUORUM_TIMEOUT);
   }
 

@@ -63,22 +63,20 @@ record ChangeRunner(Session session) {
 
   private ChangeStatus submitAndWait(ChangeRequest request) throws InterruptedException {
     ChangeClient changes = session.getServices().changes();
-    changes.submitChange(
-        request,
-        () -> {
-          // The submission requires the schema version of a catalog that the gateway has by now.
-          if (session.getTransaction().getParticipants().hasPreparedWrites()) {
-            session
-                .getKnownRevisions()
-                .checkNotRepeated(
-                    session.getServices().statements().getRouter().getCatalog(),
-                    request.statements());
-          }
-          session.getKnownRevisions().addChange(request.changeId());
-          session.sendNotice(
-              "NOTICE", SqlState.SUCCESSFUL_COMPLETION, "change id: " + request.changeId());
-          session.getChannel().flush();
-        });
+    ChangeCommand.Submit submission =
+        session.getCancellation().awaitResult(() -> changes.prepareChange(request));
+    // The submission requires the schema version of a catalog that the gateway has by now.
+    if (session.getTransaction().getParticipants().hasPreparedWrites()) {
+      session
+          .getKnownRevisions()
+          .checkNotRepeated(
+              session.getServices().statements().getRouter().getCatalog(), request.statements());
+    }
+    session.getKnownRevisions().addChange(request.changeId());
+    session.sendNotice(
+        "NOTICE", SqlState.SUCCESSFUL_COMPLETION, "change id: " + request.changeId());
+    session.getChannel().flush();
+    changes.submitPreparedChange(submission);
     try {
       return awaitOutcome(request.changeId());
     } catch (SqlException | RpcException failure) {

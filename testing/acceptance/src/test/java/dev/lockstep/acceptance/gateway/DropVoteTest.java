@@ -184,6 +184,7 @@ class DropVoteTest {
       List<List<String>> cases =
           List.of(
               List.of("shard-" + readPartition("paused_1").shardId(), "DROP TABLE paused_1"),
+              List.of("shard-1", "ALTER TABLE paused ADD extra int"),
               List.of("metadata-0", "DROP TABLE paused_1"),
               List.of("coordinator-0", "ALTER TABLE paused ADD extra int"));
       for (List<String> nodeAndSql : cases) {
