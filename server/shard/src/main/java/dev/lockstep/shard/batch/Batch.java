@@ -34,7 +34,6 @@ abstract sealed class Batch permits ReadBatch, WriteBatch {
               LinkException.Kind.REQUIRES_SESSION, "the statement exceeds a limit of batches")
           .toMessage();
 
-  private static final Duration PREPARED_COMMIT_TIMEOUT = Duration.ofMillis(500);
   private static final Message SWAP_STARTED =
       new LinkException(
               LinkException.Kind.STALE, "the swap of a committed schema change has started")
@@ -59,6 +58,9 @@ abstract sealed class Batch permits ReadBatch, WriteBatch {
     this.unanswered = new ArrayList<>(requests);
     this.versionMismatchHandler = versionMismatchHandler;
   }
+
+  /** Returns how long the batch waits for prepared transactions before it returns requests. */
+  abstract Duration getPreparedCommitTimeout();
 
   /** Runs before the gate is entered. */
   abstract void returnUnbatchableRequests() throws IOException, InterruptedException;
@@ -155,7 +157,8 @@ abstract sealed class Batch permits ReadBatch, WriteBatch {
     unanswered.removeIf(this::deferUnlessCurrent);
     if (unanswered.stream().noneMatch(this::readsRows)
         || (commits.findMultiShardRequests(tableIds).isEmpty()
-            && commits.awaitCommits(commits.findPrecedingIds(tableIds), PREPARED_COMMIT_TIMEOUT))) {
+            && commits.awaitCommits(
+                commits.findPrecedingIds(tableIds), getPreparedCommitTimeout()))) {
       return;
     }
     for (int index = unanswered.size() - 1; index >= 0; index--) {

@@ -17,11 +17,19 @@ import java.util.function.Consumer;
  * report errors and wait for locks and connections. Not thread-safe.
  */
 final class ReadBatch extends Batch {
+  /** Short, because the reads of other tables wait too. */
+  private static final Duration PREPARED_COMMIT_TIMEOUT = Duration.ofMillis(20);
+
   ReadBatch(
       ShardResources resources,
       List<BatchRequest> requests,
       Consumer<BatchRequest> versionMismatchHandler) {
     super(resources, resources.getSessionPool(), Duration.ZERO, requests, versionMismatchHandler);
+  }
+
+  @Override
+  Duration getPreparedCommitTimeout() {
+    return PREPARED_COMMIT_TIMEOUT;
   }
 
   /** A read that waited at the gate for a handoff would delay the reads of all other tables. */

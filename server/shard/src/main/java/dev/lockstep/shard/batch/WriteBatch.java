@@ -14,6 +14,7 @@ import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class WriteBatch extends Batch {
   private static final String REDUCED_LOCK_TIMEOUT = "1ms";
 
   private static final int MAX_TABLE_LOCK_TIMEOUTS = 25;
+  private static final Duration PREPARED_COMMIT_TIMEOUT = Duration.ofMillis(500);
   private final WriteLatencyMonitor latencyMonitor;
   private final Map<String, String> settings;
   private final Map<String, CatalogVersion> acceptedVersionsBySql = new HashMap<>();
@@ -70,6 +72,11 @@ final class WriteBatch extends Batch {
 
   boolean hasRowLockTimedOut() {
     return rowLockTimedOut;
+  }
+
+  @Override
+  Duration getPreparedCommitTimeout() {
+    return PREPARED_COMMIT_TIMEOUT;
   }
 
   /** On an external server, a write that can run a routine is checked in a session. */
