@@ -10,6 +10,7 @@ import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.query.TransactionReads;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import dev.lockstep.wire.link.Access;
@@ -118,7 +119,7 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
   /** Returns whether the execution with {@code parameters} can share a transaction. */
   public boolean acceptsParameters(List<Parameter> parameters) {
     for (int index : comparedParameters) {
-      if (SharedTransactionValues.mayReadClock(parameters.get(index))) {
+      if (TransactionReads.mayReadClock(parameters.get(index))) {
         return false;
       }
     }

@@ -1,15 +1,12 @@
 package dev.lockstep.gateway.routing;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.Lexer;
-import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.Words;
-import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.TransactionReads;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import dev.lockstep.sql.tree.Parser;
@@ -30,23 +27,12 @@ import org.jspecify.annotations.Nullable;
  * batch is repeated at the start of a new transaction.
  */
 final class SharedTransactionValues {
-  private static final Set<String> SYSTEM_COLUMNS = Words.parseSet("xmin xmax cmin cmax");
-  private static final Set<String> CLOCK_FUNCTIONS =
-      Words.parseSet(
-          """
-          now transaction_timestamp statement_timestamp current_timestamp localtimestamp
-          current_time localtime
-          """);
-
   /** Functions of column defaults whose results do not depend on the transaction. */
   private static final Set<String> DEFAULT_FUNCTIONS = Words.parseSet("nextval uuid_generate_v4");
 
   /** A unique index, or one whose access method is used for exclusion constraints. */
   private static final Pattern ARBITER_INDEX =
       Pattern.compile("^CREATE UNIQUE | USING (gist|spgist|hash) ");
-
-  private static final Pattern NOW_INPUT =
-      Pattern.compile("(?<![a-z])now(?![a-z])", Pattern.CASE_INSENSITIVE);
 
   private final Node statement;
   private final Table table;
@@ -141,22 +127,25 @@ final class SharedTransactionValues {
   }
 
   /**
-   * Returns the zero-based indexes of the parameters that must not satisfy {@link #mayReadClock},
-   * or null if the write can observe a shared value with any parameters.
+   * Returns the zero-based indexes of the parameters that must not satisfy {@link
+   * TransactionReads#mayReadClock}, or null if the write can observe a shared value with any
+   * parameters.
    */
   @Nullable List<Integer> findComparedParameters() {
-    if (statement.containsNode(SharedTransactionValues::mayReadTransaction)) {
+    if (statement.containsNode(TransactionReads::mayReadTransaction)) {
       return null;
     }
     for (Node expression : evaluatedDefaults) {
       if (expression.containsNode(
-          node -> mayReadTransaction(node) && !DEFAULT_FUNCTIONS.contains(node.getName()))) {
+          node ->
+              TransactionReads.mayReadTransaction(node)
+                  && !DEFAULT_FUNCTIONS.contains(node.getName()))) {
         return null;
       }
     }
     Set<Integer> indexes = new HashSet<>();
     for (Node expression : comparedExpressions) {
-      if (expression.containsNode(SharedTransactionValues::readsStartTime)) {
+      if (expression.containsNode(TransactionReads::readsStartTime)) {
         return null;
       }
       expression
@@ -166,44 +155,5 @@ final class SharedTransactionValues {
                   indexes.add(ParameterMapper.parseNumber(parameter.getTokens().get(0)) - 1));
     }
     return List.copyOf(indexes);
-  }
-
-  /**
-   * Returns whether {@code node} can read more of its transaction or session than the start time.
-   */
-  private static boolean mayReadTransaction(Node node) {
-    return switch (Calls.getDependency(node)) {
-      case NONE ->
-          Calls.isCall(node)
-              ? node.getName().equals("current_setting") || Calls.returnsSet(node)
-              : SYSTEM_COLUMNS.contains(node.getName());
-      case CLOCK -> node.getName().equals("age");
-      case VOLATILE -> !Calls.isValueGenerator(node);
-      case SERVER, STORAGE -> true;
-    };
-  }
-
-  private static boolean readsStartTime(Node node) {
-    return Calls.isCall(node)
-        ? CLOCK_FUNCTIONS.contains(node.getName())
-        : node.getChildren().isEmpty()
-            && !node.hasKind(NodeKind.COLUMN)
-            && NOW_INPUT
-                .matcher(
-                    node.hasKind(NodeKind.STRING) ? Expressions.getValue(node) : node.toString())
-                .find();
-  }
-
-  /** Returns whether PostgreSQL could read {@code parameter} as the timestamp input "now". */
-  static boolean mayReadClock(Parameter parameter) {
-    byte[] value = parameter.value();
-    if (value != null) {
-      for (byte character : value) {
-        if (character == 'w' || character == 'W') {
-          return NOW_INPUT.matcher(new String(value, UTF_8)).find();
-        }
-      }
-    }
-    return false;
   }
 }

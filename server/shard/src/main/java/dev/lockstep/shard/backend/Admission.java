@@ -40,6 +40,10 @@ public final class Admission {
     return authority.getLiveNamespaces();
   }
 
+  public boolean mayMirrorWrites(long tableId) {
+    return authority.mayMirrorWrites(tableId);
+  }
+
   public boolean isHandingOff(long tableId) {
     return authority.isHandingOff(tableId);
   }

@@ -65,6 +65,11 @@ public interface ServingAuthority {
     return false;
   }
 
+  /** Returns whether a write of the table can also run the conversions of a change's copy. */
+  default boolean mayMirrorWrites(long tableId) {
+    return false;
+  }
+
   /** Returns whether the newest catalog that the shard has read contains the change. */
   default boolean isChangeCommitted(String changeId) {
     return false;

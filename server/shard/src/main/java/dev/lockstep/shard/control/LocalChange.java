@@ -37,6 +37,7 @@ final class LocalChange {
   private volatile @Nullable String routineDigest;
 
   private volatile boolean preparing;
+  private volatile boolean prepareAttempted;
 
   /** Initially true, because an earlier primary of a prepared source may have handed off. */
   private volatile boolean handedOff = true;
@@ -112,6 +113,14 @@ final class LocalChange {
 
   void setPreparing(boolean preparing) {
     this.preparing = preparing;
+    if (preparing) {
+      prepareAttempted = true;
+    }
+  }
+
+  /** The triggers that a prepare step installs can stay active until the swap or the cleanup. */
+  boolean mayMirrorWrites() {
+    return (prepareAttempted || isPrepared()) && stored.phase() != ShardPhase.COMMITTED;
   }
 
   /** Returns whether a swap that would terminate a running query may follow at any moment. */

@@ -143,6 +143,16 @@ record VersionAuthority(
   }
 
   @Override
+  public boolean mayMirrorWrites(long tableId) {
+    for (LocalChange change : state.getChanges()) {
+      if (change.getIntent().tableId() == tableId && change.mayMirrorWrites()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public boolean isChangeCommitted(String changeId) {
     return state.getCatalogVersions().isChangeCommitted(changeId);
   }

@@ -8,11 +8,13 @@ import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.backend.Admission;
 import dev.lockstep.shard.backend.ConnectionPool;
+import dev.lockstep.shard.backend.DdlCommits;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.backend.TableGate;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.routine.IndirectAccessGuard;
 import dev.lockstep.shard.routine.UndeclaredTableCheck;
+import dev.lockstep.shard.routine.UserCodeCache;
 import dev.lockstep.shard.transaction.CrossShardCommits;
 import dev.lockstep.shard.transaction.DecisionCollector;
 import dev.lockstep.shard.transaction.DecisionStore;
@@ -52,6 +54,8 @@ public final class ShardResources implements AutoCloseable {
   private final CrossShardCommits commits;
   private final PreparedTransactionResolver resolver;
   private final AtomicLong ddlGeneration = new AtomicLong();
+  private final DdlCommits ddlCommits = new DdlCommits();
+  private final UserCodeCache userCode;
   private final DecisionCollector collector;
   private volatile boolean hostsUserObjects;
   private final ConnectionPool catalogPool;
@@ -106,11 +110,13 @@ public final class ShardResources implements AutoCloseable {
         new ConnectionPool(
             shardId, login.withUser(RoutineRole.COMMITTING_LOGIN), gate, ROUTINE_CONNECTIONS);
     undeclaredTableCheck = new UndeclaredTableCheck(catalogPool, authority);
+    userCode = new UserCodeCache(catalogPool, authority, ddlCommits);
     accessGuard = primary.isExternal() ? new IndirectAccessGuard(catalogPool, authority) : null;
     decisions = new DecisionStore(primary, admission.getCommitBarrier());
     PeerShards peers = new PeerShards(node);
     resolver =
-        new PreparedTransactionResolver(peers, primary, commits, authority::isChangeCommitted);
+        new PreparedTransactionResolver(
+            peers, primary, commits, ddlCommits, authority::isChangeCommitted);
     collector = new DecisionCollector(shardId, decisions, peers);
     resolver.start();
     collector.start();
@@ -160,6 +166,18 @@ public final class ShardResources implements AutoCloseable {
   /** Retires what was derived from the definitions of unpartitioned objects. */
   public void recordDdl() {
     ddlGeneration.incrementAndGet();
+    // A statement outside a transaction block has committed by itself.
+    ddlCommits.beginCommit();
+    ddlCommits.endCommit();
+  }
+
+  public DdlCommits getDdlCommits() {
+    return ddlCommits;
+  }
+
+  /** Applies only to a server of Lockstep's own, where all DDL passes through this agent. */
+  public UserCodeCache getUserCode() {
+    return userCode;
   }
 
   public boolean isClosed() {

@@ -68,6 +68,7 @@ public final class GatedSession implements AutoCloseable {
 
   private final ShardResources resources;
   private final RoutineIsolation routines;
+  private final SessionEffects effects;
   private final Set<Long> writtenTableIds = new HashSet<>();
   private final Set<Long> bindingTableIds = new HashSet<>();
   private final Set<Long> restartableTableIds = new HashSet<>();
@@ -85,7 +86,6 @@ public final class GatedSession implements AutoCloseable {
   private int heldSessionCount;
   private ClientLogin login = ClientLogin.OPERATOR;
   private boolean pinned;
-  private boolean requiresReset;
   private volatile long clientId;
   private volatile boolean truncating;
   private volatile boolean selfCommitting;
@@ -94,7 +94,8 @@ public final class GatedSession implements AutoCloseable {
 
   public GatedSession(ShardResources resources) {
     this.resources = resources;
-    this.routines = new RoutineIsolation(resources);
+    this.effects = new SessionEffects(resources);
+    this.routines = new RoutineIsolation(resources, effects);
   }
 
   void setClient(long clientId, int heldSessionCount) {
@@ -232,8 +233,6 @@ public final class GatedSession implements AutoCloseable {
     Versions versions = template.versions();
     admission.checkNotLagging(versions);
     ConnectionLease holder = acquireLease();
-    requiresReset =
-        requiresReset || resources.hostsUserObjects() || SessionEffects.canLeaveState(template);
     boolean hasNoSnapshot = swapCountAtSnapshot == NO_SNAPSHOT;
     if (versions.dependsOnCatalog()) {
       admission.checkServing();
@@ -256,6 +255,7 @@ public final class GatedSession implements AutoCloseable {
         restartableTableIds.addAll(tableIds);
       }
     }
+    effects.addStatement(template);
     resources
         .getUndeclaredTableCheck()
         .checkStatement(template, settings, ddlExecuted ? holder.getConnection() : null);
@@ -398,7 +398,11 @@ public final class GatedSession implements AutoCloseable {
 
   /** Returns whether the transaction may have used a sequence without writing WAL. */
   boolean mayLackWal() {
-    return requiresReset && !walWritten;
+    return effects.confirmLevel() != SessionEffects.Level.NONE && !walWritten;
+  }
+
+  SessionEffects getEffects() {
+    return effects;
   }
 
   Set<Long> getWrittenTableIds() {
@@ -442,13 +446,13 @@ public final class GatedSession implements AutoCloseable {
     ConnectionLease holder = lease;
     if (holder != null && !pinned && !isInTransaction()) {
       try {
-        if (requiresReset) {
-          requiresReset = false;
+        if (effects.confirmLevel() != SessionEffects.Level.NONE) {
           holder.getConnection().resetSession();
         }
       } catch (IOException | PostgresException failure) {
         holder.getConnection().close();
       }
+      effects.clear();
       lease = null;
       holder.close();
     }
@@ -471,6 +475,7 @@ public final class GatedSession implements AutoCloseable {
       holder.getConnection().close();
       endTransactionScope();
       exitAfterBind();
+      effects.clear();
       lease = null;
       holder.close();
     }

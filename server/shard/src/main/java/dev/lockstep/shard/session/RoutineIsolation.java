@@ -50,6 +50,7 @@ final class RoutineIsolation {
   private static final byte[] NO_BINDINGS = BoundStatement.encodeBindings(List.of(), Formats.TEXT);
 
   private final ShardResources resources;
+  private final SessionEffects effects;
   private @Nullable RoutineInvocation invocation;
   private @Nullable StatementTemplate uncheckedTemplate;
   private @Nullable DependencyGuard dependencyGuard;
@@ -57,7 +58,8 @@ final class RoutineIsolation {
   private boolean readOnlyRequired;
   private boolean transactionIdAssigned;
 
-  RoutineIsolation(ShardResources resources) {
+  RoutineIsolation(ShardResources resources, SessionEffects effects) {
+    this.effects = effects;
     this.resources = resources;
   }
 
@@ -226,7 +228,9 @@ final class RoutineIsolation {
   }
 
   private boolean requiresWriteProbe(BackendConnection connection) {
-    return connection.isInTransaction() && !transactionIdAssigned;
+    return connection.isInTransaction()
+        && !transactionIdAssigned
+        && effects.confirmLevel() == SessionEffects.Level.ANY;
   }
 
   /** Pipelines a test for a transaction id behind the Sync of a request, if that needs one. */

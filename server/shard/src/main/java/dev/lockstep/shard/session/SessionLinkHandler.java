@@ -399,11 +399,22 @@ public final class SessionLinkHandler {
       applyPendingSettings(lease.getConnection());
     }
     session.getRoutines().restoreRole(lease.getConnection(), settings);
+    // The transaction that another link has prepared is unknown.
+    boolean mayCommitDdl =
+        relay.hasExecutedDdl()
+            || (action == TransactionAction.COMMIT_PREPARED && !finisher.hasPreparedTransaction());
+    if (mayCommitDdl) {
+      resources.getDdlCommits().beginCommit();
+    }
     try {
       finisher.endTransaction(lease, action, argument, shardIds);
     } catch (PostgresException error) {
       lease.getConnection().recordRollback();
       writer.writeMessage(error.toMessage(BackendType.ERROR_RESPONSE));
+    } finally {
+      if (mayCommitDdl) {
+        resources.getDdlCommits().endCommit();
+      }
     }
   }
 }

@@ -75,10 +75,7 @@ final class TransactionFinisher implements AutoCloseable {
         lease.getConnection().runScript("ROLLBACK");
         lease.getConnection().recordRollback();
       }
-      case COMMIT -> {
-        String command = (session.mayLackWal() ? REPLICATE_SEQUENCES : "") + "COMMIT";
-        commitTransaction(lease, () -> runSynchronously(lease, command));
-      }
+      case COMMIT -> commitAlone(lease);
       case PREPARE -> prepareTransaction(lease, argument, shardIds);
       case COMMIT_WITH_DECISION -> decideTransaction(lease, argument, shardIds);
       case COMMIT_PREPARED -> {
@@ -86,6 +83,24 @@ final class TransactionFinisher implements AutoCloseable {
         finishPrepared(lease, "COMMIT", argument);
       }
       case ROLLBACK_PREPARED -> finishPrepared(lease, "ROLLBACK", argument);
+    }
+  }
+
+  /** Takes one round trip, including the reset, if the statements had no other effects. */
+  private void commitAlone(ConnectionLease lease) throws IOException {
+    BackendConnection connection = lease.getConnection();
+    SessionEffects.Level level = session.getEffects().confirmLevel();
+    // Input in an idle transaction is the error of a terminated backend.
+    if (level == SessionEffects.Level.ANY
+        || session.mayLackWal()
+        || connection.hasSetting("synchronous_commit")
+        || connection.hasAvailableInput()) {
+      String command = (session.mayLackWal() ? REPLICATE_SEQUENCES : "") + "COMMIT";
+      commitTransaction(lease, () -> runSynchronously(lease, command));
+    } else {
+      String script = level == SessionEffects.Level.NONE ? "COMMIT" : "DISCARD SEQUENCES;COMMIT";
+      commitTransaction(lease, false, () -> connection.runScript(script));
+      session.getEffects().clear();
     }
   }
 
@@ -124,13 +139,21 @@ final class TransactionFinisher implements AutoCloseable {
 
   private void commitTransaction(ConnectionLease lease, ConnectionLease.CommitCommand command)
       throws IOException {
+    commitTransaction(lease, true, command);
+  }
+
+  private void commitTransaction(
+      ConnectionLease lease, boolean mayHaveDeferredChecks, ConnectionLease.CommitCommand command)
+      throws IOException {
     long startNanos = System.nanoTime();
     checkTransactionOpen(lease.getConnection());
     try {
-      // Deferred checks can wait for locks, and a commit cannot be cancelled. This round trip also
-      // makes a backend that was terminated while idle a rollback, not an unknown outcome.
       session.beginRequest();
-      lease.getConnection().runScript(RUN_DEFERRED_CHECKS);
+      if (mayHaveDeferredChecks) {
+        // They can wait for locks, and a commit cannot be cancelled. This round trip also
+        // makes a backend that was terminated while idle a rollback, not an unknown outcome.
+        lease.getConnection().runScript(RUN_DEFERRED_CHECKS);
+      }
       lease.runCommit(command);
     } catch (PostgresException error) {
       if (lease.getConnection().isInTransaction()) {

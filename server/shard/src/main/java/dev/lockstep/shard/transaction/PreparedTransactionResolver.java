@@ -8,6 +8,7 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.rpc.RpcMethod;
+import dev.lockstep.shard.backend.DdlCommits;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.wire.link.GlobalTransactionId;
 import java.sql.Connection;
@@ -50,6 +51,7 @@ public final class PreparedTransactionResolver implements AutoCloseable {
   private final PeerShards peers;
   private final PrimaryContext primary;
   private final CrossShardCommits commits;
+  private final DdlCommits ddlCommits;
   private final AtomicBoolean scanRequested = new AtomicBoolean(true);
   private final AtomicBoolean allExpired = new AtomicBoolean();
   private final Set<String> expiredIds = ConcurrentHashMap.newKeySet();
@@ -65,8 +67,10 @@ public final class PreparedTransactionResolver implements AutoCloseable {
       PeerShards peers,
       PrimaryContext primary,
       CrossShardCommits commits,
+      DdlCommits ddlCommits,
       Predicate<String> isChangeCommitted) {
     this.commits = commits;
+    this.ddlCommits = ddlCommits;
     this.peers = peers;
     this.primary = primary;
     task =
@@ -221,7 +225,12 @@ public final class PreparedTransactionResolver implements AutoCloseable {
     try {
       String command = outcome.join().committed() ? "COMMIT" : "ROLLBACK";
       commits.awaitBarriers(globalId);
-      executeAsOwner(connection, globalId, command);
+      ddlCommits.beginCommit();
+      try {
+        executeAsOwner(connection, globalId, command);
+      } finally {
+        ddlCommits.endCommit();
+      }
       commits.endCommit(globalId);
       LOG.info("shard={} resolved transaction {}: {}", primary.shardId(), globalId, command);
     } catch (InterruptedException interruption) {

@@ -322,7 +322,7 @@ final class DataPathFixture
 
   @Override
   public List<String> getLiveNamespaces() {
-    return List.of("live");
+    return List.of("live", "lockstep_t1");
   }
 
   @Override

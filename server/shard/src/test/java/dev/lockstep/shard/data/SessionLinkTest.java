@@ -8,8 +8,10 @@ import static dev.lockstep.wire.link.Access.WRITE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.postgres.external.Attachment;
+import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.GlobalTransactionId;
 import dev.lockstep.wire.link.LinkException.Kind;
@@ -20,11 +22,13 @@ import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -143,6 +147,73 @@ class SessionLinkTest {
       String pid = SHARD.queryValue(session, WRITE, "DELETE FROM items RETURNING pg_backend_pid()");
       SHARD.executeAsAdmin("SELECT pg_terminate_backend(" + pid + ", 60000)");
       assertFailure(Kind.ABORTED, session.endTransaction(TransactionAction.COMMIT, ""));
+    }
+  }
+
+  /** Waits until the agent knows that writes of the table run no user-defined code. */
+  private static void awaitPlainCommits() throws SQLException {
+    SHARD.executeDirectly("ALTER SCHEMA live RENAME TO lockstep_t1");
+    SHARD.tables = List.of(new StoredTable(1, "items", 1, null));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              try (ShardSession session = SHARD.openSession("BEGIN")) {
+                SHARD.queryValue(session, WRITE, "UPDATE items SET value = 0");
+                session.endTransaction(TransactionAction.COMMIT, "").awaitCompletion();
+              }
+              assertThat(
+                      SHARD.queryDirectly(
+                          "SELECT count(*) FROM pg_stat_activity WHERE query ="
+                              + " 'DISCARD SEQUENCES;COMMIT'"))
+                  .isPositive();
+            });
+  }
+
+  @AfterEach
+  void clearTables() throws SQLException {
+    SHARD.executeDirectly("DROP SCHEMA IF EXISTS lockstep_t1 CASCADE");
+    SHARD.tables = List.of();
+  }
+
+  @Test
+  void reportsARollbackForABackendThatWasTerminatedBeforeAPlainCommit() throws Exception {
+    awaitPlainCommits();
+    try (ShardSession session = SHARD.openSession("BEGIN")) {
+      String pid = SHARD.queryValue(session, WRITE, "DELETE FROM items RETURNING pg_backend_pid()");
+      SHARD.executeAsAdmin("SELECT pg_terminate_backend(" + pid + ", 60000)");
+      assertFailure(Kind.ABORTED, session.endTransaction(TransactionAction.COMMIT, ""));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "off"})
+  void acknowledgesAPlainCommitOnlyOnceItHasReplicated(String synchronousCommit) throws Exception {
+    awaitPlainCommits();
+    try (ShardSession writer = SHARD.openSession(Map.of("synchronous_commit", synchronousCommit))) {
+      writer.executeSql("BEGIN");
+      SHARD.queryValue(writer, WRITE, "DELETE FROM items");
+      setReplicating(false);
+      Response commit = writer.endTransaction(TransactionAction.COMMIT, "");
+      SHARD.awaitValue("SELECT count(pg_cancel_backend(pid))" + WAITING_COMMITS, 1);
+      assertFailure(Kind.OUTCOME_UNKNOWN, commit);
+    } finally {
+      setReplicating(true);
+    }
+  }
+
+  @Test
+  void leavesNoSequenceValueAfterAPlainCommit() throws Exception {
+    SHARD.executeDirectly("ALTER TABLE live.items ADD number serial");
+    awaitPlainCommits();
+    try (ShardSession session = SHARD.openSession("BEGIN")) {
+      String pid =
+          SHARD.queryValue(
+              session, APPEND, "INSERT INTO items VALUES (11) RETURNING pg_backend_pid()");
+      session.endTransaction(TransactionAction.COMMIT, "").awaitCompletion();
+      assertThat(SHARD.queryValue(session, READ, "SELECT pg_backend_pid()")).isEqualTo(pid);
+      assertThatThrownBy(session.executeSql("SELECT lastval()")::awaitCompletion)
+          .hasMessageContaining("not yet defined");
     }
   }
 
