@@ -55,6 +55,7 @@ public final class MonitoringServer implements AutoCloseable {
         "lockstep_disk_free_bytes",
         "Usable space on the file system of the data directory",
         () -> (double) context.dataDirectory().toFile().getUsableSpace());
+    HostMetrics.registerGauges(context.metrics());
     if (node instanceof LeaderCandidate candidate) {
       String role = context.node().role().name().toLowerCase(Locale.ROOT);
       Metrics.registerGauge(

@@ -69,6 +69,11 @@ final class ShardMetrics {
         "lockstep_disk_written_bytes",
         "Bytes written since boot to the device of the data directory",
         () -> DiskStatistics.readWrittenBytes(context.dataDirectory()));
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_disk_busy_seconds",
+        "Time since boot in which the device of the data directory had a request in flight",
+        () -> DiskStatistics.readBusySeconds(context.dataDirectory()));
     registerShardGauge(
         "lockstep_shard_term",
         "The failover term of the local replica",

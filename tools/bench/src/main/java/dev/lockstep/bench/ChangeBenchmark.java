@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param warmup the traffic before the change; its last third gives the reference latency
  * @param cooldown the traffic after the change
  * @param loadHostCount the other hosts that send the traffic, or 0 if this process does
+ * @param profiled whether the report has a {@link ChangeProfile}
  */
 public record ChangeBenchmark(
     EventTable table,
@@ -54,7 +55,8 @@ public record ChangeBenchmark(
     StandardChange change,
     ChangeOptions options,
     Relocation relocation,
-    Disturbances disturbances) {
+    Disturbances disturbances,
+    boolean profiled) {
 
   /**
    * What happens beside the traffic.
@@ -132,7 +134,8 @@ public record ChangeBenchmark(
       List<String> brokenLimits,
       TableVerifier.Verification verification,
       List<String> errors,
-      List<String> violations) {
+      List<String> violations,
+      @Nullable ChangeProfile profile) {
     public boolean isSuccess() {
       return status.state() == ChangeState.COMMITTED && violations.isEmpty();
     }
@@ -149,6 +152,23 @@ public record ChangeBenchmark(
             .formatted(table.partitionCount(), table.rowsPerPartition()));
     table.createAndGenerate(cluster);
     CatalogCache cache = new CatalogCache(cluster.metadata());
+    try (ChangeProfiler profiler = profiled ? new ChangeProfiler(cluster) : null) {
+      if (profiler != null) {
+        log.accept("measuring the limit: PostgreSQL's own work, without clients");
+        profiler.measureLimit(cache.refreshCatalog().findTable(table.name()).orElseThrow(), change);
+        profiler.startSampling();
+      }
+      return runUnderTraffic(cluster, cache, profiler, log, observer);
+    }
+  }
+
+  private Result runUnderTraffic(
+      ClusterConnection cluster,
+      CatalogCache cache,
+      @Nullable ChangeProfiler profiler,
+      Consumer<String> log,
+      Consumer<ChangeStatus> observer)
+      throws SQLException, IOException, InterruptedException {
     ChangeClient client = new ChangeClient(cluster.metadata(), cluster.rpcClient(), cache);
     CoordinatorKiller killer =
         new CoordinatorKiller(cluster, disturbances.coordinatorKillCount(), log);
@@ -172,6 +192,9 @@ public record ChangeBenchmark(
       long startNanos = LatencyLog.getNextSecondNanos();
       Thread.sleep(Duration.ofNanos(startNanos - System.nanoTime()));
       client.submitChange(request, () -> log.accept("submitting change " + request.changeId()));
+      if (profiler != null) {
+        profiler.followChange(client, request.changeId());
+      }
       FutureTask<Boolean> voteKill =
           new FutureTask<>(
               () -> !disturbances.killDuringVote() || killer.killDuringVote(request.changeId()));
@@ -191,6 +214,8 @@ public record ChangeBenchmark(
       long stopNanos = endNanos + cooldown.toNanos();
       Thread.sleep(Duration.ofNanos(stopNanos - System.nanoTime()));
       TrafficRecord record = traffic.stopTraffic();
+      ChangeProfile profile =
+          profiler == null ? null : profiler.buildProfile(request.changeId(), startNanos, endNanos);
       long diskBytes =
           ResourceUsage.readUsage(cluster, initialTable).diskBytes() - initial.diskBytes();
       List<String> violations = new ArrayList<>(record.findViolations(cluster));
@@ -272,7 +297,8 @@ public record ChangeBenchmark(
               brokenLimits,
               verification,
               record.describeErrors(),
-              violations),
+              violations,
+              profile),
           timeline.listPeriods(-warmup.toSeconds(), stopSecond, 1),
           new LatencyChart(latencies, startNanos - warmup.toNanos(), stopNanos, markers));
     }

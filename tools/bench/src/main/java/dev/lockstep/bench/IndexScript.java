@@ -22,6 +22,16 @@ record IndexScript(ConnectionSource primary, String liveTable) {
         "CREATE INDEX CONCURRENTLY script_%s ON %s (carrier_code, occurred_at)", workerCount);
   }
 
+  /** Builds the same indexes with the least work, which blocks writes. */
+  void createIndexesExclusively(int workerCount)
+      throws SQLException, IOException, InterruptedException {
+    executePerPartition("CREATE INDEX script_%s ON %s (carrier_code, occurred_at)", workerCount);
+  }
+
+  void dropIndexesExclusively() throws SQLException, IOException, InterruptedException {
+    executePerPartition("DROP INDEX IF EXISTS %3$s.script_%1$s", 1);
+  }
+
   void dropIndexes() throws SQLException, IOException, InterruptedException {
     executePerPartition("DROP INDEX CONCURRENTLY IF EXISTS %3$s.script_%1$s", 1);
   }

@@ -110,6 +110,12 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Clients that repeat a 5 s query.")
   int longQueryCount;
 
+  @Option(
+      names = "--profile",
+      description =
+          "Also measures the hardware's limit, and prints where the time went as Markdown tables.")
+  boolean profiled;
+
   @Option(names = "--chart", paramLabel = "FILE", description = "Writes latency over time as SVG.")
   @Nullable Path chartFile;
 
@@ -150,7 +156,8 @@ public final class BenchCommand implements Callable<Integer> {
                 new ChangeBenchmark.Disturbances(
                     isControl ? 0 : coordinatorKillCount,
                     !isControl && killDuringVote,
-                    longQueryCount)));
+                    longQueryCount),
+                profiled));
     output.printReport(result.report(), BenchmarkConsole::printReport);
     if (chartFile != null) {
       Files.writeString(chartFile, result.chart().renderSvg());

@@ -77,6 +77,10 @@ final class BenchmarkConsole {
   }
 
   static void printReport(ChangeBenchmark.Report report) {
+    if (report.profile() != null) {
+      ProfileText.formatProfile(report, report.profile()).lines().forEach(System.out::println);
+      System.out.println();
+    }
     printProblems(report.errors(), report.violations());
     printMoves(report.moves());
     LatencyText.printBreakdown(report.breakdown());

@@ -66,7 +66,8 @@ public final class DemoCommand implements Callable<Integer> {
             StandardChange.A,
             ChangeOptions.ofStrategy(Strategy.COPY, rowsPerShard / COPY_SECONDS),
             Relocation.AUTO,
-            new ChangeBenchmark.Disturbances(COORDINATOR_KILL_COUNT, false, 0));
+            new ChangeBenchmark.Disturbances(COORDINATOR_KILL_COUNT, false, 0),
+            false);
     ChangeBenchmark.Report report = console.runOnTemporaryCluster(benchmark, layout).report();
     output.printReport(report, BenchmarkConsole::printReport);
     return report.isSuccess() ? 0 : 1;
