@@ -20,5 +20,5 @@ A policy on the parent does not protect partitions, which every login may read. 
 ## Batches
 
 Writes to such a table were at first still batched. A trigger that stored `txid_current()` then saw 120 transactions for 320
-autocommit inserts. The committed schema now records whether the table has a trigger, and gateways do not batch its writes.
-The cost in throughput is not measured.
+autocommit inserts. The committed schema now records whether the table has a trigger, and gateways at first batched none of its writes.
+[plain-transactions.md](plain-transactions.md) has that cost, and the proof by which a shard now batches most of them.

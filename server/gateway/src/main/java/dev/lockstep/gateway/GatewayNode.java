@@ -19,6 +19,7 @@ import dev.lockstep.gateway.session.MultiShardBatcher;
 import dev.lockstep.gateway.session.RequestMetrics;
 import dev.lockstep.gateway.session.SettingValidator;
 import dev.lockstep.gateway.session.TypeOids;
+import dev.lockstep.gateway.session.UnbatchableTriggers;
 import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.wire.SocketListener;
@@ -46,6 +47,7 @@ public final class GatewayNode implements AutoCloseable {
             new CrossShardExecutor(),
             new EmptyCopyCache(),
             new ContendedRows(),
+            new UnbatchableTriggers(),
             new MultiShardBatcher(shards),
             new SettingValidator(),
             new TypeOids(),

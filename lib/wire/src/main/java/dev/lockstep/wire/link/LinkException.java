@@ -19,6 +19,8 @@ public final class LinkException extends RuntimeException {
     OVERLOADED,
     /** Rolled back: the write is too slow or too large for a batch and requires a session. */
     REQUIRES_SESSION,
+    /** Not executed: a trigger of the write could observe a batch. It requires a session. */
+    UNBATCHABLE_TRIGGER,
     /** A connection failed. A request that commits may have taken effect. */
     OUTCOME_UNKNOWN
   }

@@ -129,6 +129,9 @@ public final class LinkProtocol {
 
   public static final int TEMPLATE_SLOT_COUNT = 256;
 
+  /** Among the settings of a batched write, asks the shard to check the table's triggers. */
+  public static final String TRIGGER_CHECK_SETTING = "lockstep.check_triggers";
+
   private LinkProtocol() {}
 
   public static Map<String, String> decodeSettings(PayloadReader payload) {

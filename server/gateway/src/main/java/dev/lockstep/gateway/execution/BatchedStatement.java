@@ -46,7 +46,10 @@ record BatchedStatement(
             session,
             !isRead);
       } catch (LinkException failure) {
-        if (failure.getKind() != LinkException.Kind.REQUIRES_SESSION) {
+        if (failure.getKind() == LinkException.Kind.UNBATCHABLE_TRIGGER) {
+          session.getServices().unbatchableTriggers().recordRefusal(statement.template());
+          return sessionExecution.get();
+        } else if (failure.getKind() != LinkException.Kind.REQUIRES_SESSION) {
           throw isRead ? failure : ClientErrors.translateCommitFailure(failure);
         }
       }

@@ -191,7 +191,9 @@ final class QueryExecutor {
       // A later batch that needs a new partition could not be repeated.
       context.checkNewestCatalog();
       transaction.getParticipants().joinForQuery(getReadShardIds(insert.source()));
-    } else if (query.access() == Access.APPEND && query.batchKey() != null) {
+    } else if (query.access() == Access.APPEND
+        && query.batchKey() != null
+        && !query.requiresTriggerCheck()) {
       transaction.getParticipants().markAppendOnly();
     }
     followsRoutines =
@@ -365,7 +367,7 @@ final class QueryExecutor {
       StatementContext context) {
     Map<String, String> batchSettings = findBatchSettings(execution, query, Session.HOME_SHARD_ID);
     Result result =
-        batchSettings == null
+        batchSettings == null || query.requiresTriggerCheck()
             ? null
             : new BatchedInsert(session, execution, query, batchSettings).tryExecuteWrite(write);
     return result != null
@@ -380,6 +382,12 @@ final class QueryExecutor {
     Participants participants = session.getTransaction().getParticipants();
     StatementTraits traits = execution.getTraits();
     Map<String, String> batchSettings = findBatchSettings(execution, query, shardId);
+    if (batchSettings != null && query.requiresTriggerCheck()) {
+      batchSettings =
+          session.getServices().unbatchableTriggers().wasRefused(statement.template())
+              ? null
+              : session.getSessionSettings().getTriggerBatchValues();
+    }
     if (batchSettings != null
         && query.batchKey() != null
         && statement.getByteCount() <= MAX_BATCHED_WRITE_BYTES) {

@@ -53,10 +53,6 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
       return null;
     }
     Table table = tables.getFirst();
-    // A trigger could observe the shared transaction. An adopted server checks its own triggers.
-    if (table.schema().hasTriggers() && !table.isAdopted()) {
-      return null;
-    }
     SharedTransactionValues sharedValues = new SharedTransactionValues(write, table);
     List<Token> operands = List.of();
     if (write.hasKind(NodeKind.INSERT)) {

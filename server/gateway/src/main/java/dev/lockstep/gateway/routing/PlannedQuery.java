@@ -15,6 +15,21 @@ import org.jspecify.annotations.Nullable;
  */
 public record PlannedQuery(
     QueryPlan plan, Versions versions, Access access, @Nullable BatchKey batchKey) {
+  /**
+   * Returns whether the query writes a table with triggers, which only its shard can check. The
+   * shard of an adopted table checks every write.
+   */
+  public boolean requiresTriggerCheck() {
+    if (access != Access.READ) {
+      for (Table table : plan.getTables()) {
+        if (table.schema().hasTriggers() && !table.isAdopted()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   public static Versions getVersions(Catalog catalog, List<Table> tables) {
     return new Versions(
         catalog.version(),

@@ -18,6 +18,7 @@ public record GatewayServices(
     CrossShardExecutor crossShard,
     EmptyCopyCache emptyCopies,
     ContendedRows contendedRows,
+    UnbatchableTriggers unbatchableTriggers,
     MultiShardBatcher multiShardBatcher,
     SettingValidator settingValidator,
     TypeOids typeOids,

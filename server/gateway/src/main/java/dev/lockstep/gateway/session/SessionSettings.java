@@ -1,6 +1,9 @@
 package dev.lockstep.gateway.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.ClientLogin;
+import dev.lockstep.wire.link.LinkProtocol;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -126,6 +129,12 @@ public final class SessionSettings {
   /** Returns the values for a batched write, or null if a setting requires a separate session. */
   public @Nullable Map<String, String> getBatchValues() {
     return batchValues;
+  }
+
+  /** Like {@link #getBatchValues}, for a write whose triggers the shard must check. */
+  public Map<String, String> getTriggerBatchValues() {
+    return Map.copyOf(
+        replaceValue(requireNonNull(batchValues), LinkProtocol.TRIGGER_CHECK_SETTING, "on"));
   }
 
   /** Returns the values that determine the meaning of constants, casts and calls in DDL. */

@@ -12,6 +12,7 @@ import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the writes of different clients in one transaction, and gives each the result that it
@@ -49,6 +51,7 @@ final class WriteBatch extends Batch {
   private final WriteLatencyMonitor latencyMonitor;
   private final Map<String, String> settings;
   private final Map<String, CatalogVersion> acceptedVersionsBySql = new HashMap<>();
+  private final @Nullable TriggerCheck triggerCheck;
   private int tableLockTimeoutCount;
   private boolean rowLockTimedOut;
   private boolean mergesInserts = true;
@@ -68,6 +71,10 @@ final class WriteBatch extends Batch {
     this.latencyMonitor = latencyMonitor;
     settings = new HashMap<>(requests.getFirst().settings());
     settings.putAll(BATCH_SETTINGS);
+    triggerCheck =
+        settings.remove(LinkProtocol.TRIGGER_CHECK_SETTING) == null
+            ? null
+            : new TriggerCheck(resources.getUserCode());
   }
 
   boolean hasRowLockTimedOut() {
@@ -105,6 +112,9 @@ final class WriteBatch extends Batch {
 
   @Override
   void executeRequests(ConnectionLease lease) throws IOException, InterruptedException {
+    if (triggerCheck != null) {
+      triggerCheck.returnUnbatchableWrites(unanswered);
+    }
     for (int writeCount = unanswered.size(); writeCount > 0; ) {
       writeCount = runTransaction(lease, writeCount);
     }
@@ -165,7 +175,7 @@ final class WriteBatch extends Batch {
         }
       }
     }
-    return true;
+    return triggerCheck == null || triggerCheck.confirmVerdicts();
   }
 
   private StatementPipeline.Responses executeWrites(

@@ -13,8 +13,10 @@ import dev.lockstep.testkit.CommandOutput;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -146,6 +148,84 @@ class TriggerTest {
               queryText(
                   connection, "SELECT count(DISTINCT note) FROM " + table + " WHERE id < 1000"))
           .isEqualTo("320");
+    }
+  }
+
+  /** Runs {@code sql}, whose parameter is an id from 0 to 319, on 16 concurrent clients. */
+  private static long writeConcurrently(String sql) throws Exception {
+    AtomicLong rowCount = new AtomicLong();
+    Parallel.forEach(
+        IntStream.range(0, 16).boxed().toList(),
+        clientIndex -> {
+          try (Connection client = GATEWAY.openConnection(0)) {
+            for (int id = clientIndex; id < 320; id += 16) {
+              rowCount.addAndGet(Jdbc.update(client, sql, id));
+            }
+          }
+        });
+    return rowCount.get();
+  }
+
+  private static int countTransactions(Connection connection, String table) throws SQLException {
+    return Integer.parseInt(
+        queryText(
+            connection, "SELECT count(DISTINCT xmin::text) FROM " + table + " WHERE id < 999"));
+  }
+
+  @Test
+  void sharesTransactionsOnlyWhileTheFunctionCannotObserveThem() throws Exception {
+    try (Connection connection = GATEWAY.createTable("timed")) {
+      String body = "IF NEW.id = 7 THEN RETURN NULL; END IF; NEW.note := now(); " + INCREMENT;
+      Jdbc.execute(connection, getFunctionDdl("set_time", body));
+      Jdbc.execute(connection, getTriggerDdl("timed", "set_time"));
+
+      assertThat(writeConcurrently("INSERT INTO timed VALUES (?)")).isEqualTo(319);
+      assertThat(countTransactions(connection, "timed")).isLessThan(319);
+      assertThat(writeConcurrently("UPDATE timed SET note = '' WHERE id = ?")).isEqualTo(319);
+      assertThat(countTransactions(connection, "timed")).isLessThan(319);
+      assertThat(queryText(connection, "SELECT count(*) FROM timed WHERE amount = 2 AND note > ''"))
+          .isEqualTo("319");
+
+      // ON CONFLICT would compare the row that has received the shared time.
+      writeConcurrently("INSERT INTO timed VALUES (?) ON CONFLICT (id) DO UPDATE SET amount = 0");
+      assertThat(countTransactions(connection, "timed")).isEqualTo(319);
+
+      for (String observer : List.of("txid_current()", "OLD.note < now()::text")) {
+        Jdbc.execute(
+            connection,
+            getFunctionDdl("set_time", "NEW.note := " + observer)
+                .replace("CREATE", "CREATE OR REPLACE"));
+        writeConcurrently("UPDATE timed SET note = '' WHERE id = ?");
+        assertThat(countTransactions(connection, "timed")).as(observer).isEqualTo(319);
+      }
+    }
+  }
+
+  @Test
+  void sharesNoTransactionWhileTheFunctionIsReplacedUnderLoad() throws Exception {
+    try (Connection connection = GATEWAY.createTable("replaced")) {
+      Jdbc.execute(connection, getFunctionDdl("set_note", "NEW.note := NULL"));
+      Jdbc.execute(connection, getTriggerDdl("replaced", "set_note"));
+      for (int offset = 0; offset < 3000; offset += 1000) {
+        String insert = "INSERT INTO replaced VALUES (" + offset + " + ?)";
+        FutureTask<Long> writers = new FutureTask<>(() -> writeConcurrently(insert));
+        Thread.ofVirtual().start(writers);
+        for (int index = 0; !writers.isDone(); index++) {
+          String value = index % 2 == 0 ? "NULL" : "txid_current()";
+          Jdbc.execute(
+              connection,
+              getFunctionDdl("set_note", "NEW.note := " + value)
+                  .replace("CREATE", "CREATE OR REPLACE"));
+          Thread.sleep(index % 2 == 0 ? 150 : 10);
+        }
+        assertThat(writers.get()).isEqualTo(320);
+      }
+      assertThat(
+              queryText(
+                  connection,
+                  "SELECT count(note) - count(DISTINCT (id / 1000, note)) FILTER (WHERE note > '')"
+                      + " FROM replaced"))
+          .isEqualTo("0");
     }
   }
 
