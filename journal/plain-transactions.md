@@ -1,0 +1,60 @@
+# The cost of ordinary applications: transactions, triggers and sessions
+
+**Problem.** The benchmark sends autocommit writes to a table without triggers, and those are batched. Applications do not. On one machine with
+100 clients, an insert into a table with an `updated_at` trigger cost 5 to 8 times a plain one, and `BEGIN`, select, insert, update, `COMMIT`
+cost 2.8 times what it does on PostgreSQL with one standby. The aims were a third and a half of that. A shard also had 132 usable sessions on any host.
+
+## Where a transaction's time went
+
+It took 4 round trips from the gateway to the agent, and 6 from the agent to PostgreSQL, with 15 statements that the client had not sent:
+
+| Statements | Purpose |
+|---|---|
+| A probe for a transaction id, with its own Sync, after the select and after the update | A routine can write in a read. |
+| `SET LOCAL statement_timeout`, `SET CONSTRAINTS`, in their own round trip | Deferred checks must be cancellable, and the commit must not be. |
+| `SET synchronous_commit` | A routine can turn it off. |
+| 7 statements of the reset and the restored settings, in their own round trip | A routine can leave settings, locks and temporary tables. |
+
+Each guards against user-defined code. So does the rule that a table with a trigger is not batched. One proof can remove all of them.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Send the reset in the commit's round trip, and prepare its statements | Not built. It needs no proof, but keeps the statements, the probes and the round trip of the deferred checks. |
+| Let `COMMIT` run the deferred checks | A lock wait there could not be cancelled, also not to break a deadlock across shards. |
+| Prove in the gateway | It does not know overloads, casts and domains, and a trigger's function can be replaced without a new schema version. |
+| Use the check of adopted servers | Exact, but one catalog query per statement or batch, and it does not follow managed tables. |
+| **One reading of the catalog per shard, valid until DDL commits** | Chosen. All DDL passes through the agent, and routines cannot define shared objects. |
+
+`UserCode` has the names of routines and unpartitioned relations, the tables whose definitions call a routine or defer a check, and the
+effects of each trigger. It is read in the background; until then statements take the general path. The agent counts each commit that can contain DDL
+*before* it starts, and both a session and a batch compare that count again before they commit. A change can add code only to its mirror,
+so writes take the general path from the vote to the swap, and the short one during the build.
+
+One gap remains: a function can create a view, and no command tag shows that. A read of that view counts as plain until the
+reading expires, after at most 10 s. It matters only if the view calls a routine with side effects.
+
+## Triggers
+
+The writes of a batch share a transaction id and a start time. `TriggerEffects` accepts a small subset of PL/pgSQL that cannot read the id.
+It may store the time, but must not compare it with a stored value, which an earlier write of the same batch can have set. Tracking the time through
+columns, defaults and parameters would need the gateway's analysis and the shard's together. Two simpler rules are sufficient: a new row has no
+stored value, and an expression with one input compares nothing. They exclude `WHEN (OLD.* IS DISTINCT FROM NEW.*)` for updates, and upserts with
+a `BEFORE INSERT` trigger, although many of those would be safe.
+
+The gateway marks such writes by a setting, so they form their own batches, and other writes never wait for the catalog. It remembers a refusal for 1 s.
+
+## Sessions
+
+A standby stops replaying if its `max_connections` is below its primary's. A value from each host's own memory would therefore break replica sets of
+unequal hosts, and raising it would break a rolling upgrade. So the host that creates a shard chooses it, and every copy reads it from the
+control file. Existing shards keep 200; raising theirs needs standbys that restart by themselves when they replay the new value.
+
+## Results
+
+24 clients ran such transactions and inserts on a table with a trigger, through a rewrite, the kill of a primary and a rewrite with moves.
+Of 46,710 acknowledged operations none was lost or partial, no read was stale, and the trigger fired once per write. 9 got `40001` and 7 `40003`.
+
+600 prepared clients with 50 ms transactions reach 9,700 a second on a shard with 750 sessions (one run; the limit is 12,000). Before, they hung,
+and without prepared statements reached 2,020.
