@@ -98,6 +98,14 @@ Three alternating runs of each build on the same hosts.
 In the step with busy loops, the load generators of both builds sent 0.7 to 1 ms late on average instead of 0.1, so its p99 includes a pause of theirs. The agent's
 mean waits were unchanged. Real-time busy loops stopped the whole host for seconds, with either build, and were discarded as a method.
 
+Closed-loop clients on one shared machine, where a commit takes 1 ms; one noisy run per build, with two steps of 64 clients:
+
+| Clients | Writes/s, db3fff21 | Now | Point reads/s, db3fff21 | Now |
+|--:|--:|--:|--:|--:|
+| 1 | 545 | 651 | 2,100 | 2,900 |
+| 8 | 2,800 | 3,900 | 19,000 | 20,300 |
+| 64 | 18,800, 11,500 | 18,000, 19,600 | 24,700, 32,800 | 37,300, 30,900 |
+
 At 60,000 writes/s, a rewrite with a move committed in 25 s, and a shard node was then killed. No answer was wrong and no write was lost. The worst step of the change had a p99 of 153 ms.
 
 ## What stands in the way
