@@ -149,7 +149,7 @@ class VerificationTest {
       Jdbc.execute(
           client,
           """
-          CREATE TABLE counter AS SELECT 0 AS hit_count;
+          CREATE TABLE counter AS SELECT generate_series(1, 200) AS hit_count;
           CREATE TABLE wide (id int PRIMARY KEY, payload text) PARTITION BY RANGE (id);
           CREATE TABLE wide_0 PARTITION OF wide FOR VALUES FROM (0) TO (1000)
           """);
@@ -161,7 +161,7 @@ class VerificationTest {
               row -> row.getString(1));
       Jdbc.execute(
           writer,
-          "INSERT INTO %1$s SELECT i, payload FROM %1$s, generate_series(1, 600) i"
+          "INSERT INTO %1$s SELECT i, payload FROM %1$s, generate_series(1, 999) i"
               .formatted(partition));
       var verification = new FutureTask<>(() -> replicated.runCli("verify", "wide"));
       Thread.startVirtualThread(verification);
