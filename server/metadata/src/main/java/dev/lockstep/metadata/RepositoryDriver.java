@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +38,11 @@ import org.slf4j.LoggerFactory;
 final class RepositoryDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RepositoryDriver.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration MIN_PAUSE_TIMEOUT = Duration.ofMillis(100);
-  private static final int MAX_TIMEOUT_FACTOR = 4;
+
+  /** Half a percent of the interval, so that one shard's stall does not reach the others' p99. */
+  private static final Duration MIN_PAUSE_TIMEOUT = Duration.ofMillis(50);
+
+  private static final Duration MAX_PAUSE_TIMEOUT = Duration.ofMillis(400);
   private static final int MAX_RECENT_POINTS = 100;
 
   /** Longer than an archiver needs to notice a new backup. */
@@ -53,7 +57,7 @@ final class RepositoryDriver {
   private final Map<Integer, String> backupFailures = new ConcurrentHashMap<>();
   private @Nullable MetadataSnapshot storedMetadata;
   private String storedMetadataId = "";
-  private int failedPauseCount;
+  private Duration pauseTimeout = MIN_PAUSE_TIMEOUT;
   private volatile List<String> problems = List.of();
   private volatile long restorableMillis = System.currentTimeMillis();
   private volatile Duration pauseDuration = Duration.ZERO;
@@ -84,7 +88,7 @@ final class RepositoryDriver {
     return pauseDuration;
   }
 
-  /** Returns false if an obstacle that pauses no commit has prevented the point. */
+  /** Returns whether the next round should start early, because this one recorded no point. */
   boolean runRound() throws InterruptedException {
     MetadataSnapshot metadata = currentMetadata.get();
     rpc.applyMembership(metadata.membership());
@@ -96,19 +100,22 @@ final class RepositoryDriver {
         .filter(point -> isArchived(point, states))
         .findFirst()
         .ifPresent(point -> restorableMillis = point.timeMillis());
-    boolean attempted = false;
+    boolean retriesEarly = true;
     try {
       Optional<String> obstacle = RestorePointRules.findObstacle(metadata);
       obstacle.ifPresent(reason -> found.add("no restore point: " + reason));
       if (obstacle.isEmpty()
           && states.values().stream().filter(ArchiveState::continuesArchive).count()
               == shards.size()) {
-        attempted = true;
+        retriesEarly = pauseTimeout.compareTo(MAX_PAUSE_TIMEOUT) < 0;
         recordPoint(metadata, shards);
+        retriesEarly = false;
       }
     } catch (IOException failure) {
       // The storage that returns can be an older copy.
       storedMetadata = null;
+      // A repository that accepts no write must not multiply the pauses.
+      retriesEarly &= !pauseTimeout.equals(MIN_PAUSE_TIMEOUT);
       found.add("no restore point: " + Repository.describeFailure(failure));
     }
     shards.forEach(shard -> continueArchiving(shard, states.get(shard.shardId())));
@@ -116,7 +123,7 @@ final class RepositoryDriver {
       LOG.info("repository {}: {}", location, String.join("; ", found));
     }
     problems = List.copyOf(found);
-    return attempted;
+    return retriesEarly;
   }
 
   /** Returns the states of the primaries that answer, and adds to {@code found}. */
@@ -171,10 +178,12 @@ final class RepositoryDriver {
     Map<Integer, String> primaries = new TreeMap<>();
     shards.forEach(
         shard -> primaries.put(shard.shardId(), Objects.requireNonNull(shard.primary())));
-    Duration timeout =
-        MIN_PAUSE_TIMEOUT.multipliedBy(Math.min(++failedPauseCount, MAX_TIMEOUT_FACTOR));
+    Duration timeout = pauseTimeout;
+    // These values apply if the pause fails.
+    pauseDuration = timeout;
+    pauseTimeout = Collections.min(List.of(timeout.multipliedBy(2), MAX_PAUSE_TIMEOUT));
     CommitPause.Result pause = new CommitPause(rpc, primaries).markPositions(location, timeout);
-    failedPauseCount = 0;
+    pauseTimeout = MIN_PAUSE_TIMEOUT;
     pauseDuration = pause.duration();
     MetadataSnapshot after = currentMetadata.get();
     Optional<String> obstacle = RestorePointRules.findObstacle(before, after);

@@ -41,7 +41,7 @@ final class RestorePointRecorder implements AutoCloseable {
         current -> (System.currentTimeMillis() - current.getRestorableMillis()) / 1e3);
     registerGauge(
         "lockstep_repository_pause_seconds",
-        "The time for which the last restore point paused commits",
+        "The time for which the last attempt at a restore point paused commits",
         current -> current.getPauseDuration().toNanos() / 1e9);
   }
 
@@ -69,7 +69,7 @@ final class RestorePointRecorder implements AutoCloseable {
         long startNanos = System.nanoTime();
         Duration interval = RETRY_INTERVAL;
         try {
-          interval = current.runRound() ? POINT_INTERVAL : RETRY_INTERVAL;
+          interval = current.runRound() ? RETRY_INTERVAL : POINT_INTERVAL;
         } catch (RuntimeException failure) {
           LOG.warn("no restore point: {}", failure.toString());
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.client.DdlTransactionId;
+import dev.lockstep.shard.backend.Admission;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
@@ -89,6 +90,25 @@ class PreparedTransactionTest {
         .awaitCompletion();
     decider.deleteDecision(globalId);
 
+    SHARD.awaitValue(getDecisionCountQuery(), 0);
+  }
+
+  /** A restore point can have the participant's position from before its second phase. */
+  @Test
+  void keepsTheDecisionWhileCommitsArePaused() throws Exception {
+    commitDecision();
+    Admission admission = SHARD.getService().getResources().getAdmission();
+    assertThat(admission.getCommitBarrier().pauseCommits("point", Duration.ofMinutes(1))).isTrue();
+    participant
+        .endTransaction(TransactionAction.COMMIT_PREPARED, globalId.toString())
+        .awaitCompletion();
+    decider.deleteDecision(globalId);
+
+    await()
+        .during(Duration.ofSeconds(6))
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> SHARD.queryDirectly(getDecisionCountQuery()) == 1);
+    assertThat(admission.resumeCommits("point")).isTrue();
     SHARD.awaitValue(getDecisionCountQuery(), 0);
   }
 

@@ -12,6 +12,7 @@ import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.recovery.RestorePoint;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.TestCluster;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Records clients through faults and changes, and compares restored clusters with that record. */
@@ -34,6 +36,7 @@ class PointInTimeRestoreTest {
   @TempDir static Path directory;
   private static Path repository;
   private static TransferRecorder recorder;
+  private static Instant firstTime;
   private static Instant timeDuringChange;
   private static Instant timeBeforeDelete;
 
@@ -53,7 +56,7 @@ class PointInTimeRestoreTest {
       try (TransferRecorder clients = new TransferRecorder(source.cluster())) {
         recorder = clients;
         source.runCli(0, "repository", "init", repository.toString());
-        waitForPoint(repository);
+        firstTime = waitForPoint(repository);
         failOver(source);
         source.submitCopy("widen", "ALTER TABLE transfers ALTER amount TYPE bigint", "--postpone");
         timeDuringChange = waitForPoint(repository);
@@ -69,7 +72,10 @@ class PointInTimeRestoreTest {
 
         source.runCli(
             0, "cluster", "add-shards", "--count=1", "--base-port=" + ports.getBasePort());
-        source.runCli(0, "move", "transfers_1", "--to", "2");
+        source.runCli(0, "move", "transfers_1", "--to=2", "--id=move", "--detach", "--postpone");
+        waitForPoint(repository);
+        source.runCli(0, "cutover", "move");
+        source.runCli(0, "wait", "move");
         timeBeforeDelete = waitForPoint(repository);
       }
       executeSql(source, "DELETE FROM transfers");
@@ -132,6 +138,21 @@ class PointInTimeRestoreTest {
       executeSql(
           target, "CREATE TABLE transfers_2 PARTITION OF transfers FOR VALUES FROM (2) TO (3)");
       assertGeneratedValuesUnique(target, 3);
+    }
+  }
+
+  /** It starts a cluster for each point, so it runs only with -DrestoreEveryPoint=true. */
+  @Test
+  @EnabledIfSystemProperty(named = "restoreEveryPoint", matches = "true")
+  void everyPointEqualsTheRecord() throws Exception {
+    RestorePoints points = new RestorePoints(Repository.open(repository.toString()));
+    for (Instant time = timeBeforeDelete; !time.isBefore(firstTime); ) {
+      RestorePoint point = points.selectPoint(time);
+      time = Instant.ofEpochMilli(point.timeMillis());
+      try (OperatorFixture target = startCluster(point.positions().size(), 1, 1)) {
+        restoreAndCompare(target, time);
+      }
+      time = time.minusMillis(1);
     }
   }
 
