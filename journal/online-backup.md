@@ -10,7 +10,7 @@ snapshot per shard, so it can contain half of a cross-shard transaction.
 | `pg_basebackup` per shard, and WAL up to a common restore point | Fast at 40 TB; holds no snapshot | Needs a WAL archive and a matching metadata snapshot. A restore places files on every host, and must get past the terms and witnesses that exist to reject old disks. |
 | One exported snapshot per shard, `COPY` and `pg_dump` | A restore is ordinary SQL, into any shard count | All rows pass through one host; it is a long query on every primary |
 
-They were compared by reasoning, and the logical one was built: its restore adds no path around the
+They were compared by reasoning, and the logical one was built [first](point-in-time-restore.md): its restore adds no path around the
 protections against rolled-back disks. `pg_dump` handles shard 0's unsharded objects. Sharded tables are
 recreated from the catalog's DDL history, because `pg_dump` adds the primary key after the table and a
 gateway requires it at creation.

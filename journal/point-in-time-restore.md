@@ -1,0 +1,104 @@
+# Physical backup and restore to a point in time
+
+The [logical backup](online-backup.md) passes through one host at 56 MB/s, and restores only its own instant. After a wrong
+`DELETE`, everything since then was lost. [docs/repository.md](../docs/repository.md) describes the result. The options below were compared by
+reasoning unless they have a figure.
+
+## Archiving the WAL
+
+| Option | Why not |
+|---|---|
+| pgBackRest, Barman, WAL-G | Debian 12 has pgBackRest 2.45 and Barman 3.4, which date from PostgreSQL 15, and neither pgBackRest nor WAL-G was found on conda-forge. |
+| `archive_command` | `archive_mode` needs a restart of every server. A failing command retains WAL without a limit. A point every 10 s needs a segment switch every 10 s, which the standbys receive as up to 16 MiB. |
+| `pg_receivewal` | It appends to a `.partial` file, which an object store cannot do, and it is one more process to supervise across promotions. |
+| **The agent copies LSN ranges from `pg_wal`** | Chosen. Objects are immutable, and an idle shard stores a few hundred bytes per point. The bytes stay PostgreSQL's, and `pg_waldump` checks them at a restore. |
+
+A replication slot retains what is not archived, and `max_slot_wal_keep_size` already bounds it. Standbys have the same slot,
+because the checkpoint after a promotion could otherwise remove the WAL of the last round. A chunk is named by the term of the primary
+that copied it. Terms are timelines and never repeat, so a deposed primary cannot overwrite anything, and a reader clips its chunks at the fork.
+
+A gap has no record: the repository that should hold one is the thing that failed. A point is restorable if the listing has a base
+backup and contiguous WAL for each shard (`WalCoverage`).
+
+The first version trusted that a term identifies its WAL. That is false after the whole cluster is rolled back to a copy of its
+directories: both histories continue in the same term from the same LSN, and a point of the second could have been restored from the
+first one's WAL. An archiver now compares the last 64 KiB of the archive with its own WAL, and no point is recorded before that.
+
+## A consistent point
+
+Restoring each shard to a commit timestamp needs no coordination, but compares the hosts' clocks and divides cross-shard transactions.
+So points are recorded, in three rounds of calls: pause the client commits, mark, resume.
+
+- **Two rounds are too few.** If marking also resumed, the deciding shard could commit after its mark, and a participant could run
+  `COMMIT PREPARED` before its own.
+- **The point may contain prepared transactions.** The logical backup polls until none is decided. Here the restored shards resolve
+  them, which shortens the pause. But a participant can be marked, then commit, and the decider can delete the record before its own
+  mark; presumed abort would then undo half of the transaction. Deletions therefore wait for the end of a pause. They need no draining: a
+  deletion that passed the check before the pause concerns commits that precede every mark.
+- **The metadata** is read before and after the marks (`RestorePointRules`). Copies and moves are not paused, so their positions can be
+  inconsistent between shards; a restore aborts them.
+
+The metadata leader records the points. The coordinator would have to fetch the whole snapshot twice per point, and to poll for the setting. The
+leader has both in memory, and stores the snapshot only when it differs. Each call names the repository, so a shard stores no setting, and an
+added shard needs no configuration.
+
+The first limit of a pause was 100 ms. A shard whose disk stalls makes all others wait for the whole limit, and 100 ms in 10 s is exactly
+the slowest percent of writes. It is now 50 ms, and doubles after each failure.
+
+## Restoring
+
+| Option | Result |
+|---|---|
+| Recover one copy with `recovery_target_name`, and clone the standbys | Two transfers in sequence |
+| Recover three copies independently | They promote separately, and diverge |
+| **Stage three copies whose WAL ends at the point** | Chosen. Each equals a stopped standby, so the ordinary election, promotion and old-disk checks apply, with the point as the recorded position. |
+
+Installing the data before the metadata would leave restored rows under an empty catalog after a crash. So the new metadata is the commit: its
+placements name the restore, and a replica that sees one installs the copy with that id. A term as the trigger was rejected, because
+ordinary failovers after an abandoned restore would reach it and replace live data.
+
+## Measurements
+
+One 32-core machine and one disk, at a load average of 22 to 61 from other work; PostgreSQL 15, three replicas, commit `d8c95360`.
+
+| One shard of 655 MB, which compresses to 77 MB | Three runs | MB/s |
+|---|---|---|
+| `repository backup`, from the command's start until the base backup is stored | 3.9, 3.4, 3.0 s | 170 to 220 |
+| `restore`, staging three copies | 3.7, 4.3, 4.1 s | 150 to 180 for each copy |
+| `restore`, election and replay | 2.1, 2.4, 2.1 s | |
+
+`bench writes --partitions 3 --connections 64 --rates 2000 --seconds 42` on three shards, alternately with the repository reachable and
+unreachable, which records no points:
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| With points | 2.5, 2.5, 2.5 | 12, 16, 242 |
+| Without | 2.5, 2.3, 2.3 | 48, 21, 22 |
+
+Twelve sampled pauses took 3 to 33 ms, with a median of 7 ms. The machine's noise exceeds that effect. The cause of the 242 ms is unknown: the
+gauge did not show failed pauses then, and their limit was 100 ms.
+
+A second comparison, at 8,000 writes/s for 60 s on a virtual machine whose host withheld about half of the CPU time, was overloaded in both arms: p99 was 4.6 to 12.3 s
+without a repository, and 0.7 and 17.8 s with one; the third run with one exceeded its 120 s. Both finished runs recorded all 7 points. So the effect on p99 is still unmeasured on a quiet machine.
+
+`PointInTimeRestoreTest` with `-DrestoreEveryPoint=true` restored all 8 points of its history, through a failover, a change, an outage of the repository, an
+added shard and a move. Each equalled the clients' record. The restored shards rolled back prepared transactions at most points; none had one that was already decided.
+
+On PostgreSQL 18, with the repository on a full file system and about 500 MB of new WAL, each replica's `pg_wal` was 332 MB. Writes continued. The first
+restorable point followed 23 s after space was freed, with an automatic base backup. With a repository whose `open` blocked, writes continued too.
+
+## Design of the remaining parts
+
+- **S3.** `DirectoryStore` has only an object store's operations: write, open, list by prefix, delete. The AWS SDK would implement them, with a multipart
+  upload for base backups and credentials from each host's environment, never from the metadata. No object is renamed, and a backup's descriptor is written after its data.
+  `status` reads every point, 60,480 for a week, so it needs an hourly index there.
+- **`--partition NAME --into TABLE`.** The point's metadata names the owner of each leaf. One node stages that shard, and starts it as a private server, as
+  `OfflineExporter` does. Its prepared transactions need the decision tables of their deciding shards, which must then be staged too.
+  `COPY` moves the rows into the running cluster.
+- **WAL beyond the free disk.** Staging writes all WAL before the replay. A day of the busy shard can exceed the disk. The staged server should
+  replay as a standby while chunks arrive.
+- **Throttling.** A base backup should be admitted and paced with the machine's other bulk work. It also starts at the primary's last checkpoint, so
+  a restore replays up to `max_wal_size` more than necessary.
+- **Retention** runs only in `repository backup`, and leaves the files of removed shards and the temporary files of killed nodes. The leader could schedule both.
+- **The simulator** does not model cross-shard transactions, so the rules of a point have unit tests and a cluster test only.
+- Not measured: separate machines, and the pause with 120 shards.
