@@ -53,6 +53,24 @@ control file. Existing shards keep 200; raising theirs needs standbys that resta
 
 ## Results
 
+CPU time of all servers per operation, in µs: pgbench with 100 prepared clients, one gateway, two shards of three replicas, TLS and fsync. Each version ran
+three times, alternately, on a new cluster, for 4 s after a warm-up of 6 s; the transaction ran twice per cluster. The 32-core machine was shared, at a load
+of 24 to 33. The new version also has the larger batches of the write path, which account for a part of the trigger's gain that was not separated.
+
+| | `31357960` | After | Ratio of the medians | Aim |
+|---|--:|--:|--:|--:|
+| Insert with an `updated_at` trigger | 469, 502, 544 | 76, 88, 104 | 0.18 | 0.33 |
+| `BEGIN`, select, insert, update, `COMMIT` | 817 to 939, median 886 | 628 to 799, median 709 | **0.80** | 0.5 |
+| of which PostgreSQL, agent, gateway; medians | 534, 187, 164 | 384, 161, 165 | | |
+
+**The transaction misses its aim.** The guess had been 0.6 to 0.7. What stands in the way is the number of socket writes, not the statements. A profile after
+the change has 36% of all samples in the kernel and no Java method above 1%. The gateway's 9 writes and the agent's 8 cost about 19 µs each, which is
+the floor of a TLS echo server, and together three quarters of the aim of 443 µs. None of these was built:
+
+- Multiplexing a gateway's session links on one connection, which could share 8 of the 17 writes among clients under load.
+- Omitting the Flush after the Bind of a read by a unique key. It exists so that a long read leaves the table's gate early.
+- The short commit for transactions on several shards, which still run their deferred checks and resets separately.
+
 24 clients ran such transactions and inserts on a table with a trigger, through a rewrite, the kill of a primary and a rewrite with moves.
 Of 46,710 acknowledged operations none was lost or partial, no read was stale, and the trigger fired once per write. 9 got `40001` and 7 `40003`.
 
