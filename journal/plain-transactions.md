@@ -32,8 +32,9 @@ effects of each trigger. It is read in the background; until then statements tak
 *before* it starts, and both a session and a batch compare that count again before they commit. A change can add code only to its mirror,
 so writes take the general path from the vote to the swap, and the short one during the build.
 
-One gap remains: a function can create a view, and no command tag shows that. A read of that view counts as plain until the
-reading expires, after at most 10 s. It matters only if the view calls a routine with side effects.
+A function can create a view or an operator on shard 0, and no command tag shows that. So that shard also
+[parses the statement](bugs/view-created-by-a-function.md) for its relations. One gap remains: a use of such an operator counts as plain until the
+reading expires, after at most 10 s. It matters only if the operator's routine has side effects.
 
 ## Triggers
 

@@ -34,6 +34,7 @@ public final class UserCodeCache {
   private final ConnectionPool pool;
   private final ServingAuthority authority;
   private final DdlCommits ddlCommits;
+  private final RelationNames relationNames = new RelationNames();
   private volatile @Nullable UserCode latest;
   private @Nullable Thread reader;
   private long readStartNanos = System.nanoTime() - MIN_READ_INTERVAL.toNanos();
@@ -67,6 +68,14 @@ public final class UserCodeCache {
   /** Returns whether no commit with DDL has begun since {@code code} was read. */
   public boolean isCurrent(UserCode code) {
     return ddlCommits.isCurrent(code.getEpoch());
+  }
+
+  /**
+   * Returns whether the query {@code sql} references a relation other than a sharded table. That
+   * can be a view which a function has created since the last read.
+   */
+  public boolean mayReferenceNewRelation(String sql) {
+    return !relationNames.referencesOnly(sql, authority.getTables());
   }
 
   /** Returns the thread of the last read. */

@@ -82,6 +82,10 @@ final class SessionEffects {
     UserCode code = resources.getUserCode().findCode(template.versions());
     if (code == null || code.mayRunUnnamedCode(template) || hasStatefulName(sql, command, code)) {
       return Level.ANY;
+    } else if (resources.getShardId() == 0
+        && resources.getUserCode().mayReferenceNewRelation(sql)) {
+      // Gateways send the references to unpartitioned relations only to this shard.
+      return Level.ANY;
     }
     assumedCode = assumedCode == null ? code : assumedCode;
     if (isRead) {

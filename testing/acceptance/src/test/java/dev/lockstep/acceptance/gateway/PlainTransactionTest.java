@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A transaction commits in one round trip, and without a reset, only if it can reach no
@@ -124,6 +125,22 @@ class PlainTransactionTest {
     Jdbc.execute(client, ddl.formatted(table));
     awaitPlainCommits(table);
     assertLockEndsWithTransaction(statement.formatted(table));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "%s, plain WHERE id = 1"})
+  void resetsTheConnectionAfterAViewThatAFunctionHasCreated(String sources) throws SQLException {
+    String view = "view" + TABLE_COUNT.incrementAndGet();
+    Jdbc.execute(
+        client,
+        """
+        CREATE FUNCTION create_%1$s() RETURNS void LANGUAGE plpgsql AS
+          'BEGIN CREATE VIEW public.%1$s AS SELECT public.take_lock(1); END'
+        """
+            .formatted(view));
+    awaitPlainCommits("plain");
+    Jdbc.execute(client, "SELECT create_" + view + "()");
+    assertLockEndsWithTransaction("SELECT * FROM " + sources.formatted(view));
   }
 
   @Test
