@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Applies the rows of {@link SourcePartition#buildChangeQuery} to an incoming partition. Doing so
  * twice is harmless.
  */
+@SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
 record ChangeApplier(ChangeConnections connections, String table, MoveTemplate template) {
   private static final int BATCH_BYTES = 128 << 10;
   private static final int STAGED_BATCH_BYTES = 48 << 10;
@@ -27,6 +28,17 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
   private static final int WORKER_COUNT = 6;
   private static final Batch END_OF_STREAM = new Batch(new byte[0], 0, false);
   private static final String STAGING_TABLE = "pg_temp.lockstep_staged_rows";
+
+  /** Without statistics the planner would sort the whole partition for a merge join. */
+  private static final String DELETE_COPIES =
+      """
+      SET LOCAL enable_mergejoin = off; SET LOCAL enable_nestloop = off; ANALYZE %2$s (%3$s);
+      DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
+        SELECT lockstep_location FROM (
+          SELECT ctid AS lockstep_location, count(*) OVER (PARTITION BY %3$s) AS lockstep_copy_count
+          FROM %1$s stored WHERE EXISTS (SELECT FROM %2$s staged WHERE %4$s)) copies
+        WHERE lockstep_copy_count >= %5$d))
+      """;
 
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
   private record Batch(byte[] file, int rowCount, boolean staged) {}
@@ -84,11 +96,31 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
     }
   }
 
+  /** Applies the rows in one transaction, and returns their number. */
+  long applyAtomically(Connection source, String query) throws SQLException, InterruptedException {
+    return runOnStagedRows(
+        source, query, buildDelete() + ReplayStatements.USE_INDEX_LOOKUPS + buildInsert());
+  }
+
   /**
-   * Applies the rows in one transaction, and returns their number. Without {@code inserts}, it only
-   * deletes the logged keys.
+   * Deletes copies of the logged keys from a partition that has no indexes yet.
+   *
+   * @param minCopyCount 2 deletes only duplicates. Each deletion dirties a frozen page.
    */
-  long applyAtomically(Connection source, String query, boolean inserts)
+  void deleteLoggedKeys(Connection source, String query, int minCopyCount)
+      throws SQLException, InterruptedException {
+    runOnStagedRows(
+        source,
+        query,
+        DELETE_COPIES.formatted(
+            table,
+            STAGING_TABLE,
+            joinIdentifiers(template.targetKey()),
+            buildKeyMatch(),
+            minCopyCount));
+  }
+
+  private long runOnStagedRows(Connection source, String query, String script)
       throws SQLException, InterruptedException {
     return connections.callInTransaction(
         Durability.LOCAL,
@@ -102,9 +134,9 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
                     source, query, BATCH_BYTES, (file, _) -> copy.importRows(file));
             copy.finishImport();
           }
-          Jdbc.execute(
-              connection,
-              buildDelete() + (inserts ? ReplayStatements.USE_INDEX_LOOKUPS + buildInsert() : ""));
+          if (rowCount > 0) {
+            Jdbc.execute(connection, script);
+          }
           return rowCount;
         });
   }

@@ -166,7 +166,7 @@ final class RemoteCopier {
         .rows()
         .callAfterReads(
             () -> {
-              deleteLoggedKeys();
+              deleteStaleRows(partition);
               ShadowIndexes.buildIndexes(
                   context.throttle(), context.connections(), partition.indexScripts());
               return true;
@@ -195,13 +195,21 @@ final class RemoteCopier {
         });
   }
 
-  /** The chunks can hold two versions of a logged key. The log keeps its entries for the replay. */
-  private void deleteLoggedKeys() throws SQLException, InterruptedException {
+  /**
+   * The chunks can hold two versions of a logged key, or a unique value in two rows. The log keeps
+   * its entries, so the replay replaces each stale row that remains.
+   */
+  private void deleteStaleRows(DetachedPartition partition)
+      throws SQLException, InterruptedException {
     SourcePartition source = context.source();
     String loggedKeys = source.buildLoggedKeyQuery(replay.getCapture().tables().getLogTable());
+    int minCopyCount = partition.mayHaveSecondaryKey() ? 1 : 2;
     source
         .getPrimary()
         .callWithConnection(
-            connection -> context.getApplier().applyAtomically(connection, loggedKeys, false));
+            connection -> {
+              context.getApplier().deleteLoggedKeys(connection, loggedKeys, minCopyCount);
+              return true;
+            });
   }
 }

@@ -337,7 +337,7 @@ final class RemoteReplay {
                 source.buildUnloggedRowQuery(log, new BlockRange(firstNewBlock, blocks.end())),
                 query,
                 createTrendSampler())
-        : context.getApplier().applyAtomically(connection, query, true);
+        : context.getApplier().applyAtomically(connection, query);
   }
 
   private String buildOldestEntries() {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ public record DetachedPartition(
         (SELECT option FROM unnest(reloptions) option WHERE option LIKE 'autovacuum_enabled=%')
       FROM pg_class WHERE oid = ?::regclass
       """;
+
+  private static final Pattern SECONDARY_KEY =
+      Pattern.compile("UNIQUE.*UNIQUE| EXCLUDE ", Pattern.DOTALL);
 
   private record Properties(
       String boundCondition, String bound, @Nullable String autovacuumOption) {}
@@ -89,6 +93,11 @@ public record DetachedPartition(
         properties.autovacuumOption() == null
             ? "RESET (autovacuum_enabled)"
             : "SET (" + properties.autovacuumOption() + ")");
+  }
+
+  /** Returns false only if no index but the primary key's can reject a pair of rows. */
+  public boolean mayHaveSecondaryKey() {
+    return SECONDARY_KEY.matcher(indexScripts + " " + finishStatements).find();
   }
 
   /**
