@@ -29,8 +29,9 @@ In the snapshot of a complete round the copy must equal the source. The job is t
 - The copy's scan skips rows whose `xmin` is later than that round. That excludes the replayed tail without knowing its keys, so
   the set of written keys grows only with updates and deletes, and the job has a fixed size however fast the partition grows.
 
-The written keys are not compared by index. The replay deletes and recopies each of them, as it does for every key that is written after the
-verification. The old verifier did compare a hot row once; a replay defect that affects only rows written during the whole scan would now pass.
+The written keys are not compared by index. The replay recopies each of them, as it does for every key that is written after the
+verification. A local replay keeps the out-of-line values that an update has not changed, so those are neither compared nor copied again.
+The old verifier did compare a hot row once; a replay defect that affects only rows written during the whole scan would now pass.
 
 The written keys are spooled too, and the comparison makes one pass per half a million of them, so its memory is bounded.
 
