@@ -15,4 +15,7 @@ The same tester measured them. A paused peer of a delayed drop held a read on a 
 quorum was lost too. A quorum loss after a migration's swap held inserts for 10 to 12 s. Each took 0.1 s before, with the lost update or the wrong
 rows, so the fixes stay. No test shows these waits.
 
-**commit7-1 was later fixed** by the [vote before a drop](../drop-vote.md). A transaction whose DDL consists of drops now ends promptly, so it names all of its shards.
+**commit7-1 was later narrowed** by the [vote before a drop](../drop-vote.md). A transaction whose DDL consists of drops now ends promptly, so it names all of its shards.
+It remains open while the drop's shard stalls, in two cases. A plain `INSERT` waits for no prepared transaction, so its triggers store old values.
+A transaction that also creates a partition still names one shard. `TransactionIsolationTest.runsTheRoutinesOfADelayedDropAfterOtherDdlOrInAnInsert`
+is expected to fail.

@@ -27,3 +27,12 @@
 
 **gateway6-7, gateway6-8 and the windows of a pending drop were later fixed** with the [vote before a drop](../drop-vote.md). A shard now waits for the prepared writes
 of an accepted catalog request before it reads their tables, so the gateway sends no extra statement after a drop.
+
+## The same window in batches
+
+- **Found by:** A model tester of the vote.
+- **Symptom:** After a client had seen a partition as dropped, its `SELECT` or `UPDATE` by primary key missed the rows that the drop's transaction had
+  written on one shard. The window lasted until every shard had applied the drop.
+- **Cause:** Only sessions had the wait above. A batch checked only for prepared transactions that had written several shards.
+- **Fix:** `Batch` returns its reads and updates to sessions while a transaction with a catalog request is prepared on one of its tables.
+- **Test:** `TransactionIsolationTest.findsTheWritesOfAVisibleDropByKey`.

@@ -10,4 +10,6 @@
 - **Way around:** end that reader, or drop the partition in its own transaction.
 - **Test:** `TransactionIsolationTest.readsAnotherTableWhileADropDelaysTheWritesOfItsTransaction`.
 
-**Fixed** by the [vote before a drop](../drop-vote.md), which precedes the preparation of the writes.
+**Narrowed** by the [vote before a drop](../drop-vote.md), which precedes the preparation of the writes.
+A reader no longer causes it, but a shard that stalls after the decision does.
+`TransactionIsolationTest.readsAnotherTableWhileAStalledDropDelaysTheWritesOfItsTransaction` is expected to fail.

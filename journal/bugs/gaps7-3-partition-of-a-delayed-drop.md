@@ -9,4 +9,6 @@
 - **Way around:** Drop a partition once no client names or writes it.
 - **Test:** `TransactionIsolationTest.usesAPartitionOrGetsARetryableErrorWhileDelayingItsDrop`.
 
-**Fixed** by the [vote before a drop](../drop-vote.md): the partition stays in the catalog while the drop waits. The test is now `usesAPartitionWhileDelayingItsDrop`.
+**Narrowed** by the [vote before a drop](../drop-vote.md): the partition stays in the catalog while the drop waits. The test is now `usesAPartitionWhileDelayingItsDrop`.
+A transaction that locks the partition after the vote's first sample still gets both errors, until the drop terminates it.
+`TransactionIsolationTest.usesAPartitionOrGetsARetryableErrorAfterLockingItSinceTheVote` is expected to fail.

@@ -145,8 +145,9 @@ abstract sealed class Batch permits ReadBatch, WriteBatch {
   }
 
   /**
-   * A request must find the rows of a transaction that its client has seen on another shard. Only a
-   * session asks other shards about one with a catalog request, which would delay the whole batch.
+   * A request must find the rows of a transaction that its client has seen on another shard or in
+   * the catalog. Only a session reads the outcome of one with a catalog request, which would delay
+   * the whole batch.
    */
   private void awaitPrecedingCommits(Set<Long> tableIds) throws InterruptedException {
     CrossShardCommits commits = resources.getCommits();
@@ -156,7 +157,8 @@ abstract sealed class Batch permits ReadBatch, WriteBatch {
     // A request's catalog can contain a change that the shard has not read yet.
     unanswered.removeIf(this::deferUnlessCurrent);
     if (unanswered.stream().noneMatch(this::readsRows)
-        || (commits.findMultiShardRequests(tableIds).isEmpty()
+        || (commits.findRequests(tableIds).isEmpty()
+            && commits.findMultiShardRequests(tableIds).isEmpty()
             && commits.awaitCommits(
                 commits.findPrecedingIds(tableIds), getPreparedCommitTimeout()))) {
       return;

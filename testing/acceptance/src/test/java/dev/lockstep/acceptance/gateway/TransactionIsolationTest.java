@@ -4,6 +4,7 @@ import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.stallDrops;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.startWaitingDrop;
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -445,6 +446,39 @@ class TransactionIsolationTest {
     }
   }
 
+  /** The statements have a primary key, so they run in batches. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          keyed_read  | SELECT amount FROM %s WHERE id = %d
+          keyed_write | UPDATE %s SET amount = amount WHERE id = %d RETURNING amount
+          """)
+  void findsTheWritesOfAVisibleDropByKey(String table, String sql) throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable(table + "_log");
+        Connection client = GATEWAY.createTable(table);
+        Connection holder = GATEWAY.getCluster().connectToShard(2)) {
+      String dropped = findPartition(job, table + "_log", 2);
+      int totalId = getFirstId(findPartition(job, table, 1));
+      stallDrops(holder);
+      Jdbc.execute(
+          job, "BEGIN; INSERT INTO %s (id, amount) VALUES (%d, 7)".formatted(table, totalId));
+      Future<Long> commit =
+          executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
+      try {
+        awaitDropRecord(client, dropped);
+
+        assertThat(Jdbc.queryList(client, sql.formatted(table, totalId), row -> row.getInt(1)))
+            .containsExactly(7);
+      } finally {
+        Jdbc.execute(holder, "COMMIT");
+        commit.get();
+      }
+    }
+  }
+
   /** The statement on the unpartitioned table commits the job on shard 0 before its drop ends. */
   @ParameterizedTest
   @CsvSource(
@@ -487,28 +521,85 @@ class TransactionIsolationTest {
 
   @Test
   void runsTheRoutinesOfADelayedDropForTheNextLockHolder() throws Exception {
-    String definition = "CREATE OR REPLACE FUNCTION get_tariff() RETURNS int IMMUTABLE RETURN ";
-    String lock = "UPDATE tariff_run SET run_count = run_count + 1 RETURNING run_count";
+    assertThat(callRoutineOfADelayedDrop("tariff", "", "SELECT get_tariff() FROM %s"))
+        .isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          toll | CREATE TABLE toll_log_3 PARTITION OF toll_log FOR VALUES FROM (3000) TO (4000); | SELECT get_toll() FROM %s
+          duty | '' | INSERT INTO %s (id, amount) VALUES (%d + 1, get_duty()) RETURNING amount
+          """)
+  void runsTheRoutinesOfADelayedDropAfterOtherDdlOrInAnInsert(
+      String table, String precedingDdl, String sql) throws Exception {
+    String result = callRoutineOfADelayedDrop(table, precedingDdl, sql);
+
+    expectFailure(
+        "commit7-1: other shards run the old body after shard 0 has committed the new one",
+        AssertionError.class,
+        () -> assertThat(result).isEqualTo("2"));
+  }
+
+  /**
+   * Runs {@code sql} once shard 0 has committed the transaction that changes a routine's result
+   * from 1 to 2. That transaction also has {@code precedingDdl} and a stalled drop.
+   *
+   * @param sql is formatted with the partition of shard 2 and its first id
+   */
+  private static String callRoutineOfADelayedDrop(String table, String precedingDdl, String sql)
+      throws Exception {
+    String definition =
+        "CREATE OR REPLACE FUNCTION get_" + table + "() RETURNS int IMMUTABLE RETURN ";
+    String lock = "UPDATE " + table + "_run SET run_count = run_count + 1 RETURNING run_count";
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-        Connection job = GATEWAY.createTable("tariff_log");
-        Connection client = GATEWAY.createTable("tariff");
+        Connection job = GATEWAY.createTable(table + "_log");
+        Connection client = GATEWAY.createTable(table);
         Connection holder = GATEWAY.getCluster().connectToShard(1)) {
-      String dropped = findPartition(job, "tariff_log", 1);
-      Jdbc.execute(job, "CREATE TABLE tariff_run AS SELECT 0 AS run_count");
+      String dropped = findPartition(job, table + "_log", 1);
+      Jdbc.execute(job, "CREATE TABLE " + table + "_run AS SELECT 0 AS run_count");
       Jdbc.execute(job, definition + 1);
-      String partition = findPartition(job, "tariff", 2);
-      Jdbc.execute(job, "INSERT INTO tariff VALUES (" + getFirstId(partition) + ")");
+      String partition = findPartition(job, table, 2);
+      Jdbc.execute(job, "INSERT INTO " + table + " VALUES (" + getFirstId(partition) + ")");
       stallDrops(holder);
       Jdbc.execute(job, "BEGIN; " + lock + "; " + definition + 2);
+      Future<Long> commit =
+          executor.submit(
+              () -> Jdbc.update(job, precedingDdl + "DROP TABLE " + dropped + "; COMMIT"));
+      try {
+        awaitDropRecord(client, dropped);
+        assertThat(queryText(client, lock)).isEqualTo("2");
+        return queryText(client, sql.formatted(partition, getFirstId(partition)));
+      } finally {
+        Jdbc.execute(holder, "COMMIT");
+        commit.get();
+      }
+    }
+  }
+
+  @Test
+  void readsAnotherTableWhileAStalledDropDelaysTheWritesOfItsTransaction() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable("stalled");
+        Connection client = GATEWAY.createTable("stalled_total");
+        Connection holder = GATEWAY.getCluster().connectToShard(2)) {
+      String dropped = findPartition(job, "stalled", 2);
+      stallDrops(holder);
+      Jdbc.execute(job, "BEGIN; INSERT INTO stalled_total VALUES (1), (1001), (2001)");
       Future<Long> commit =
           executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
       try {
         awaitDropRecord(client, dropped);
-        assertThat(queryText(client, lock)).isEqualTo("2");
+        Future<String> read =
+            executor.submit(() -> queryText(client, "SELECT count(*) FROM account"));
 
-        String tariff = queryText(client, "SELECT get_tariff() FROM " + partition);
-
-        assertThat(tariff).isEqualTo("2");
+        expectFailure(
+            "core5-6: the prepared writes of a stalled DROP block the cross-shard reads of all"
+                + " tables",
+            TimeoutException.class,
+            () -> read.get(3, TimeUnit.SECONDS));
       } finally {
         Jdbc.execute(holder, "COMMIT");
         commit.get();
@@ -727,6 +818,53 @@ class TransactionIsolationTest {
       drop.get();
 
       assertThat(failure).isNull();
+    }
+  }
+
+  /** A deferred uniqueness check holds the job between its vote and the record of its drop. */
+  @Test
+  void usesAPartitionOrGetsARetryableErrorAfterLockingItSinceTheVote() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection job = GATEWAY.createTable("voted");
+        Connection client = GATEWAY.openConnection(0);
+        Connection inserter = GATEWAY.openConnection(0);
+        Connection observer = GATEWAY.getCluster().connectToShard(0);
+        Connection holder = GATEWAY.getCluster().connectToShard(1)) {
+      String dropped = findPartition(job, "voted", 1);
+      Jdbc.execute(job, "CREATE TABLE voted_run (id int UNIQUE DEFERRABLE INITIALLY DEFERRED)");
+      stallDrops(holder);
+      Jdbc.execute(inserter, "BEGIN; INSERT INTO voted_run VALUES (1)");
+      Jdbc.execute(job, "BEGIN; INSERT INTO voted_run VALUES (1)");
+      Future<Long> commit =
+          executor.submit(() -> Jdbc.update(job, "DROP TABLE " + dropped + "; COMMIT"));
+      String waiterCount =
+          "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'transactionid'";
+      Throwable failure;
+      try {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> queryText(observer, waiterCount).equals("1"));
+        Jdbc.execute(client, "BEGIN; SELECT * FROM " + dropped);
+        Jdbc.execute(inserter, "ROLLBACK");
+        awaitDropRecord(inserter, dropped);
+        failure = catchThrowable(() -> Jdbc.execute(client, "SELECT * FROM " + dropped));
+      } finally {
+        for (Connection connection : List.of(inserter, client, holder)) {
+          Jdbc.execute(connection, "ROLLBACK");
+        }
+        commit.get();
+      }
+
+      expectFailure(
+          "gaps7-3: a transaction that has locked a partition since the vote loses its name",
+          "42P01",
+          () -> {
+            if (failure != null
+                && !(failure instanceof SQLException error
+                    && "40001".equals(error.getSQLState()))) {
+              throw failure;
+            }
+          });
     }
   }
 
