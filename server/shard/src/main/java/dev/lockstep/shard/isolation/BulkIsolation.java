@@ -30,7 +30,7 @@ public final class BulkIsolation implements AutoCloseable {
   static final long MIN_CPU_MILLIS = 100;
 
   private static final Logger LOG = LoggerFactory.getLogger(BulkIsolation.class);
-  private static final Duration ACTIVE_INTERVAL = Duration.ofMillis(50);
+  private static final Duration ACTIVE_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
   /** The gate stops when no bulk process has run for this time. */

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FlushGate implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FlushGate.class);
-  private static final Duration POLL_INTERVAL = Duration.ofNanos(500_000);
+  private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(1);
 
   private final FlushProbe probe;
   private final @Nullable BulkCgroup cgroup;
@@ -48,10 +48,13 @@ final class FlushGate implements AutoCloseable {
       while (!stopped) {
         long startNanos = probe.getStartNanos();
         long nowNanos = System.nanoTime();
+        long usualNanos = probe.getUsualNanos();
         setCongested(
-            policy.pollFrozen(
-                nowNanos, startNanos == 0 ? 0 : nowNanos - startNanos, probe.getUsualNanos()));
-        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            policy.pollFrozen(nowNanos, startNanos == 0 ? 0 : nowNanos - startNanos, usualNanos));
+        long nextStartNanos = Math.max(nowNanos, probe.getNextStartNanos());
+        LockSupport.parkNanos(
+            policy.computePollDelayNanos(
+                nowNanos, startNanos == 0 ? nextStartNanos : startNanos, usualNanos));
       }
       setCongested(false);
     } catch (IOException failure) {
@@ -71,8 +74,9 @@ final class FlushGate implements AutoCloseable {
   @Override
   public void close() {
     stopped = true;
+    LockSupport.unpark(freezer);
     while (freezer.isAlive()) {
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      LockSupport.parkNanos(EXIT_POLL_INTERVAL.toNanos());
     }
   }
 }

@@ -18,15 +18,16 @@ import java.util.function.BooleanSupplier;
  * Of the nodes that share the counters, one at a time probes for all. Thread-safe.
  */
 final class FlushProbe {
-  static final int COUNTER_COUNT = 3;
+  static final int COUNTER_COUNT = 4;
 
   /** The start of the outstanding flush, or 0. */
   private static final int START_NANOS = 0;
 
   private static final int LEASE_EXPIRY_NANOS = 1;
   private static final int USUAL_NANOS = 2;
+  private static final int NEXT_START_NANOS = 3;
 
-  private static final Duration MIN_INTERVAL = Duration.ofMillis(1);
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(5);
   private static final Duration LEASE = Duration.ofSeconds(1);
   private static final Duration LEASE_POLL_INTERVAL = Duration.ofMillis(50);
   private static final int BLOCK_BYTES = 4096;
@@ -45,6 +46,11 @@ final class FlushProbe {
   /** Returns the start time of the outstanding flush, or 0. A dead node's flush expires. */
   long getStartNanos() {
     return counters.get(LEASE_EXPIRY_NANOS) > System.nanoTime() ? counters.get(START_NANOS) : 0;
+  }
+
+  /** Returns the time before which no further flush starts. */
+  long getNextStartNanos() {
+    return counters.get(NEXT_START_NANOS);
   }
 
   /** Returns the lower quartile of the recent flushes' durations. */
@@ -70,11 +76,14 @@ final class FlushProbe {
         counters.set(START_NANOS, startNanos);
         channel.write(block.clear(), 0);
         channel.force(false);
-        counters.compareAndSet(START_NANOS, startNanos, 0);
-        recordDuration(System.nanoTime() - startNanos);
+        long endNanos = System.nanoTime();
+        recordDuration(endNanos - startNanos);
         // A slow disk has few operations per second to spare.
-        LockSupport.parkNanos(
-            Math.clamp(2 * getUsualNanos(), MIN_INTERVAL.toNanos(), LEASE.toNanos() / 2));
+        long intervalNanos =
+            Math.clamp(2 * getUsualNanos(), MIN_INTERVAL.toNanos(), LEASE.toNanos() / 2);
+        counters.set(NEXT_START_NANOS, endNanos + intervalNanos);
+        counters.compareAndSet(START_NANOS, startNanos, 0);
+        LockSupport.parkNanos(intervalNanos);
       }
     } finally {
       counters.compareAndSet(LEASE_EXPIRY_NANOS, ownExpiryNanos, 0);

@@ -13,11 +13,13 @@ final class FreezePolicy {
   /** Follows a freeze of the maximum length, so that a backend can release its locks. */
   private static final Duration MIN_THAW = Duration.ofMillis(20);
 
-  private static final Duration MIN_THRESHOLD = Duration.ofNanos(1_500_000);
+  private static final Duration MIN_THRESHOLD = Duration.ofMillis(4);
   private static final double THRESHOLD_TO_USUAL_RATIO = 3;
   private static final double MAX_FROZEN_FRACTION = 0.6;
   private static final Duration ADJUSTMENT_INTERVAL = Duration.ofMillis(250);
   private static final double ADJUSTMENT_FACTOR = 1.5;
+  private static final Duration MIN_POLL_DELAY = Duration.ofMillis(1);
+  private static final Duration MAX_POLL_DELAY = Duration.ofMillis(50);
 
   private double thresholdScale = 1;
   private boolean frozen;
@@ -55,10 +57,24 @@ final class FreezePolicy {
     } else if (nowNanos - freezeStartNanos >= MAX_FREEZE.toNanos()) {
       thawEndNanos = nowNanos + MIN_THAW.toNanos();
     }
-    double thresholdNanos =
-        thresholdScale
-            * Math.max((double) MIN_THRESHOLD.toNanos(), THRESHOLD_TO_USUAL_RATIO * usualNanos);
-    frozen = outstandingNanos > thresholdNanos && nowNanos - thawEndNanos >= 0;
+    frozen = outstandingNanos > computeThresholdNanos(usualNanos) && nowNanos - thawEndNanos >= 0;
     return frozen;
+  }
+
+  /**
+   * Returns the delay until {@link #pollFrozen} is due: until the outstanding or next flush reaches
+   * the threshold.
+   *
+   * @param startNanos the start of the outstanding flush, or else the earliest start of the next
+   */
+  long computePollDelayNanos(long nowNanos, long startNanos, long usualNanos) {
+    long delayNanos = frozen ? 0 : startNanos - nowNanos + computeThresholdNanos(usualNanos);
+    return Math.clamp(delayNanos, MIN_POLL_DELAY.toNanos(), MAX_POLL_DELAY.toNanos());
+  }
+
+  private long computeThresholdNanos(long usualNanos) {
+    return (long)
+        (thresholdScale
+            * Math.max((double) MIN_THRESHOLD.toNanos(), THRESHOLD_TO_USUAL_RATIO * usualNanos));
   }
 }

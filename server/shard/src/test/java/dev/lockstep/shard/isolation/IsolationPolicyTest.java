@@ -15,10 +15,22 @@ class IsolationPolicyTest {
   private static final long MILLISECOND = 1_000_000;
 
   @ParameterizedTest
-  @CsvSource({"200, 1000, false", "200, 2000, true", "4000, 8000, false", "4000, 13000, true"})
+  @CsvSource({"200, 3500, false", "200, 4500, true", "4000, 8000, false", "4000, 13000, true"})
   void thresholdFollowsTheDisk(long usualMicros, long outstandingMicros, boolean expected) {
     assertThat(new FreezePolicy(0).pollFrozen(1, outstandingMicros * 1000, usualMicros * 1000))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void pollIsDueWhenAFlushCanReachTheThreshold() {
+    FreezePolicy policy = new FreezePolicy(0);
+    assertThat(policy.computePollDelayNanos(0, 5 * MILLISECOND, 200_000))
+        .isEqualTo(9 * MILLISECOND);
+    assertThat(policy.computePollDelayNanos(7 * MILLISECOND, 5 * MILLISECOND, 200_000))
+        .isEqualTo(2 * MILLISECOND);
+    assertThat(policy.pollFrozen(10 * MILLISECOND, 5 * MILLISECOND, 200_000)).isTrue();
+    assertThat(policy.computePollDelayNanos(10 * MILLISECOND, 15 * MILLISECOND, 200_000))
+        .isEqualTo(MILLISECOND);
   }
 
   @Test
