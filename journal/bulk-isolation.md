@@ -19,7 +19,7 @@ A primary and two standbys on 8 cores and one disk, with a scripted rewrite besi
 
 - **Separate backends.** A change's `application_name` identifies it to its triggers, so it cannot mark bulk work. Moving a process
   between cgroups for each task is too slow. The pool therefore keeps bulk connections apart, and reports their process ids.
-- **Calibration.** The threshold is three times the lower quartile of the probes, and at least 1.5 ms. On a disk that others keep slow
+- **Calibration.** The threshold is three times the lower quartile of the probes, and at least 1.5 ms ([now 4](write-stalls.md#a-cheaper-gate)). On a disk that others keep slow
   that would freeze the work almost always, so it rises while the work is frozen for over 60% of the time.
 - **The watchdog** is a process, because no kernel timer ends a freeze, and a paused agent runs nothing. It thaws unconditionally
   rather than on a missing heartbeat, so the bound does not depend on which of the agent's threads hangs. It is a shell loop: a second
@@ -63,7 +63,7 @@ The same command with 600,000 rows, in rotation on one machine. The new build al
 | The same, writing back a growing index every 10 ms | 11.6, 18.4, 19.7 | 33, 2,589, 3,195 | 70, 2,654, 3,244 |
 
 **In this benchmark the new build is no faster, and its write latency is worse.** The goal of a p99 of 50 ms was missed. The index writeback
-showed no gain and was left out. The stalls of about 3 s were not diagnosed, and they also occur without isolation. The release's
+showed no gain and was left out. The stalls of about 3 s were [examined later](write-stalls.md), and they also occur without isolation. The release's
 controller held this host at a lower level, while the new one starts at the maximum; [earlier runs](host-scheduler.md) also
 stalled at high levels. Candidates are the writers that the gate does not reach: checkpoints, the kernel's writeback, and file deletion.
 Quiet hosts with a disk of their own, for which the controller was rewritten, were not measured.

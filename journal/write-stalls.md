@@ -1,0 +1,56 @@
+# Write stalls during a rewrite
+
+**Problem.** With [isolation](bulk-isolation.md#against-the-release), a rewrite was slower than in `db3fff21` and stalled writes for up to
+3 s. We suspected the controller's start at its maximum level. **No variant below removed the stalls, so the controller is unchanged.**
+
+**Method.** `lockstep bench rewrite --partitions 8 --rows 600000 --rate 3000`, three copies on one 32-core virtual machine and disk, with
+4 or 5 s of warm-up. It was modified to repeat the change in one cluster without checking the clients' writes, and to sample wait events,
+blocked processes and the disk's counters every 100 ms. `*` marks a cluster's first change, which alone is comparable with the release's runs.
+
+## Levels, sort memory and the gate
+
+The gate probes every 5 ms unless noted. This machine's processors waited for the hypervisor, for 120 to 720 s in total per cluster.
+
+| Variant | Time, s | Write p99, ms | Longest write, ms |
+|---|--:|--:|--:|
+| The controller, with a freeze threshold of 1.5 ms | 27.1\*, 11.2, 14.7\* | 367, 63, 75 | 438, 154, 101 |
+| With a threshold of 4 ms | 11.7 | 56 | 71 |
+| With a probe every 1 ms, frozen for up to 90% | 10.2 | 55 | 191 |
+| With 64 MiB of sort memory | 15.2 | 1,147 | 1,180 |
+| Fixed level 4, threshold of 4 ms | 16.9 | 348 | 399 |
+| Fixed level 6, one worker per level, threshold of 4 ms | 20.4, 18.4\* | 733, 1,458 | 766, 1,491 |
+| The same at level 8 | 11.0 | 46 | 68 |
+| The same at level 6 with 64 MiB of sort memory | 24.5 | 5,472 | 5,538 |
+
+A last run without freezing is omitted, because it began with a backlog of 24 s.
+
+## A limit on the median
+
+At level 6 the disk had few requests in flight, and yet writes were late for many seconds. The benchmark's 64 connections fall behind
+at a mean latency of 21 ms, which is below the controller's limit of 32 ms. We therefore counted writes as slow when a busy host's median
+exceeded a lower limit. A second, quiet machine; the threshold is 4 ms.
+
+| Variant | Time, s | Write p99, ms | Longest write, ms |
+|---|--:|--:|--:|
+| `db3fff21`, unmodified | 28.1\*, 27.8\*, 12.8\* | 100, 1,827, 40 | 139, 1,901, 104 |
+| No median limit (kept) | 11.2, 14.7, 11.9 | 79, 97, 1,180 | 136, 244, 1,204 |
+| A limit of 16 ms | 11.5, 11.7 | 45, 313 | 90, 350 |
+| A limit of 11 ms | 16.3\*, 38.6\*, 18.1\*, 10.8 | 97, 1,303, 623, 37 | 178, 1,442, 717, 307 |
+
+Without a stall the host's median is 9 to 12 ms at the maximum level, so the lower limit mostly starts needless trials. Both were rejected.
+
+## What the samples show
+
+- **The disk slows down.** The three longest stalls on the second machine began 5 to 7 s into the change, after 2.5 to 4.5 GB. Its
+  throughput fell from about 1,000 MB/s to between 200 and 400, with 12 to 30 requests in flight. Two of them began after the
+  controller had already halved the level, and continued at the minimum. We suspect the hypervisor's cache, which the guest cannot observe.
+- **File deletion.** In seven runs the longest write, of 136 to 438 ms, came at the very end, while the cleanup's first `DROP TABLE` made the
+  file system discard blocks. The release has the same cleanup. Truncating files in steps remains untried.
+- Neither checkpoints nor lock waits were among the frequent waits in a stall, and dirty pages stayed below 1.5 GB.
+
+## A cheaper gate
+
+On 2-core virtual hosts the agent's CPU time rose from 0.18 to 0.33–0.44 cores during a change. The gate polled every 0.5 ms and probed
+every 1 ms. The probe now publishes its next start, so the gate sleeps until a flush can have reached the threshold. Probes are 5 ms apart,
+and processes are sampled every 100 ms instead of 50. The threshold is 4 ms, because 1.5 protected no better above, and a move's `COPY` ran
+only 63% of the time on a quiet target. Neither those hosts nor the move were measured again.
