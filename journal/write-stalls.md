@@ -41,16 +41,19 @@ Without a stall the host's median is 9 to 12 ms at the maximum level, so the low
 
 ## What the samples show
 
-- **The disk slows down.** The three longest stalls on the second machine began 5 to 7 s into the change, after 2.5 to 4.5 GB. Its
+- **The disk slows down.** The three longest stalls on the second machine began 5 to 7 s into the change, after 2.3 to 4.4 GB. Its
   throughput fell from about 1,000 MB/s to between 200 and 400, with 12 to 30 requests in flight. Two of them began after the
   controller had already halved the level, and continued at the minimum. We suspect the hypervisor's cache, which the guest cannot observe.
-- **File deletion.** In seven runs the longest write, of 136 to 438 ms, came at the very end, while the cleanup's first `DROP TABLE` made the
-  file system discard blocks. The release has the same cleanup. Truncating files in steps remains untried.
-- Neither checkpoints nor lock waits were among the frequent waits in a stall, and dirty pages stayed below 1.5 GB.
+- **File deletion.** In seven runs the longest write, of 136 to 438 ms, came at the very end, while the file system discarded blocks,
+  presumably for the cleanup's first `DROP TABLE`. The release has the same cleanup. Truncating files in steps remains untried.
+- On the first machine, neither checkpoints nor lock waits were among the frequent waits in a stall, and dirty pages stayed below 1.5 GB.
 
 ## A cheaper gate
 
 On 2-core virtual hosts the agent's CPU time rose from 0.18 to 0.33–0.44 cores during a change. The gate polled every 0.5 ms and probed
 every 1 ms. The probe now publishes its next start, so the gate sleeps until a flush can have reached the threshold. Probes are 5 ms apart,
-and processes are sampled every 100 ms instead of 50. The threshold is 4 ms, because 1.5 protected no better above, and a move's `COPY` ran
-only 63% of the time on a quiet target. Neither those hosts nor the move were measured again.
+and processes are sampled every 100 ms instead of 50. The threshold is 4 ms, because 1.5 protected no better in the single comparison above, and a move's `COPY` ran
+only 63% of the time on a quiet target.
+
+Alone on an idle disk of the 32-core machine, the gate's two threads use 50, 47 and 53 ms of CPU time per second, instead of 170, 167
+and 159. Neither the 2-core hosts nor the move were measured again.
