@@ -70,12 +70,7 @@ class MoveReadTest {
                 + "DELETE FROM t WHERE id % 10 = 0");
     move.executeOnSource("VACUUM p0");
     primaryAdmin = move.getTable().openSession(SOURCE.getAdminLogin());
-    await().ignoreExceptions().until(() -> connectToStandby() != null);
-  }
-
-  private Connection connectToStandby() throws SQLException {
     standbyAdmin = move.getTable().registerResource(standby.getAdminLogin().openConnection());
-    return standbyAdmin;
   }
 
   @AfterEach

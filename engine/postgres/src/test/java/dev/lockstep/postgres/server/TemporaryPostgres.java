@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.server;
 
+import static org.awaitility.Awaitility.await;
+
 import dev.lockstep.postgres.Jdbc;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -8,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +68,10 @@ public final class TemporaryPostgres implements BeforeAllCallback, AfterAllCallb
         "host=%s port=%d user=%s password=%s"
             .formatted(admin.host(), admin.port(), admin.user(), admin.password()));
     standby.server.startStandby(standby.settings, null, 1);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .untilAsserted(() -> standby.getAdminLogin().openConnection().close());
     return standby;
   }
 

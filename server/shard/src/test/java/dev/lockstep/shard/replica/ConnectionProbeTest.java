@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class ConnectionProbeTest {
-  @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
+  @RegisterExtension
+  static final TemporaryPostgres POSTGRES = new TemporaryPostgres(Map.of("max_connections", "100"));
 
   @Test
   void ignoresTheConnectionLimit() throws Exception {
@@ -28,6 +29,9 @@ class ConnectionProbeTest {
     try (Connection _ = POSTGRES.getAdminLogin().openConnection()) {
       assertConnectionFails("53300");
       assertThat(findServerError(TIMEOUT)).isEmpty();
+    } finally {
+      // A start without the setting would keep the value in the control file.
+      POSTGRES.crashAndRestart();
     }
   }
 
