@@ -76,7 +76,7 @@ as the disk's bandwidth. Its 165 s of CPU time would need 5.2 s on 32 cores. The
 
 ## What this does not show
 
-Separate machines do not compete for processors or a disk, but have network delay and differ in speed; [benchmarks.md](../docs/benchmarks.md#120-shards-without-moves)
+Separate machines do not compete for processors or a disk, but have network delay and differ in speed; [benchmarks.md](full-scale-runs.md#120-shards-without-moves)
 has such runs. A partition here has 8,000 rows and is cached, so fixed costs dominate and the streamed copy is not used on the quiet shards.
 Nothing here predicts 40 TB or 60,000 writes/s. The agent's time between statements is not divided into running and waiting.
 

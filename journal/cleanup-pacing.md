@@ -35,7 +35,7 @@ three parts of the change were not measured apart. A slow write takes over twice
 | A; larger `shared_buffers` | Paced | 101 | 28 | 51 | 136 | 66,000 |
 
 The third run also reported leftovers: `verify` waited only 20 s for the cleanup. That was already too short for large tables, so
-it now waits while relations are being dropped. In the [published runs](../docs/benchmarks.md#the-rehearsal-with-moves), a handoff made
+it now waits while relations are being dropped. In the [published runs](full-scale-runs.md#the-rehearsal-with-moves), a handoff made
 58,000 to 77,000 writes slow. Those runs have a cooldown of 120 s, of the reference run's 600; with 30 s, the valid one would
 have failed the limit after the change.
 

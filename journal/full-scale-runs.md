@@ -76,3 +76,42 @@ Change B on 2,000 partitions of only 5,000 rows, with two coordinator kills and 
 | 60,000 | 49 s | 5.5 s | 11 s | 12 s |
 
 The busiest agent peaked at 474 MiB resident, and one gateway at 731 MiB.
+
+## The published runs before parallel moves
+
+### The rehearsal, with moves
+
+The busiest triple, one quiet triple and four load hosts had 8 virtual cores each, and six shard hosts had 3. Their network
+was tunneled, with a round trip of 2 ms, and their speed varied. Idle processors polled for 2 ms before halting
+([reason](idle-polling.md)). These are all runs of commit `7e016a1`, in order, with `--cooldown 120`; after the first
+and the second, the primary's host that broke it was replaced. Every change committed through both kills, with no violation.
+
+| Change | Time, s | Write p99 before, ms | During | After | Longest write, ms | Result |
+|---|--:|--:|--:|--:|--:|---|
+| B | 148 | 901 | 639 | 51 | 1,507 | From the warm-up on, the source's host lost up to 4.6 cores to steal time. Gateways refused 1,839 operations. |
+| A | 104 | 34 | 61 | 930 | 1,155 | The target's host lost up to 4 cores in seconds 111 to 123. |
+| B | 154 | 30 | 305 | 106 | 795 | The source's disk writes doubled in seconds 101 to 115, and a burst of WAL on the target made the handoff of second 147 time out. Both were probably checkpoints. |
+| A | 94 | 30 | 53 | 57 | 397 | **Valid** |
+| Control | 3 | 76 | 114 | 32 | 778 | Overall p99 38 ms |
+
+A successful handoff closes the source's gate for 150 to 200 ms unless its host is losing cores, and the target then needs
+up to 1.5 s for the backlog.
+
+**Known fault.** In one run at `be60129`, an overloaded primary stopped serving its clients. The cause is unknown
+([journal](overloaded-source.md)). A primary whose batched writes make no progress [resigns](../docs/replication.md).
+
+### 120 shards, without moves
+
+Of the 120 shard machines, the busiest triple and three others had 8 cores,
+14 had 4 or 6, and 100 had 2; each had 24 GB of free disk. There were five metadata hosts and four 8-core load hosts.
+All were virtual machines on a tunneled network with a round trip of 2 ms, and their speed varied. Each row is one run, with
+`--cooldown 30`. No run lost a write, and the send delay's p99 was under 5 ms.
+
+| Change | Writes/s | Outcome | Time | Write p99 before | During | Longest write | WAL, disk bytes per row |
+|---|--:|---|--:|--:|--:|--:|--:|
+| A | 60,000 | Committed | 48 s | 51 ms | 627 ms | 881 ms | 13, 222 |
+| B | 60,000 | Aborted: the busiest triple's disk was full | 302 s | 53 ms | 5.1 s | 6.5 s | 213, 2,264 |
+
+The first row is from commit `7ad46e0` and the second from `eec7a93`. Both builds also logged latencies
+and built the busiest partition first, which affects only change B. The limit is the busiest primary's
+processors: clients and the network use five to six of its eight cores before the change.

@@ -35,5 +35,10 @@ waits up to 1 s for the open writers, and waits without a limit only if the inde
 **A rate limit ends a stream after a quarter of a second's rows.** It used to end it after four blocks, so that any limit gave 9,500 rows/s.
 Waiting inside the stream instead would keep its transaction open during a pause.
 
+**Only duplicates are deleted before the index builds.** Deleting every logged key took 5 s for 4.5 million rows in a rehearsal, because the planner sorted the
+unanalyzed partition for a merge join, and it dirtied most frozen pages. Indexing today's partition took 13 s there and 6 s afterwards, on other hosts.
+
+**A round over an unchanged partition takes three round trips instead of eleven.** Its gain was not measured alone.
+
 **Quiet partitions avoid the busy partition's hosts.** By processor count alone, all 50 partitions of the busiest triple went to the one other large
 triple, whose disk filled.

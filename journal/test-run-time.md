@@ -43,3 +43,5 @@ A short reproducer takes about 25 CPU-seconds, of which 18 start its cluster. Th
 
 `cluster down` also waited up to 2 s for the init process to reap the stopped coordinators, and again for the other nodes. It now treats a zombie as exited.
 Surefire's `balanced` order stays unused: unlike `alphabetical`, it would not fix the order of the methods that share a cluster.
+
+With these changes the whole run took 35 minutes, beside other work: the Java groups 16 to 19, the reproducers until minute 30, and the 120-shard group 5.
