@@ -5,8 +5,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 
 /**
@@ -14,8 +16,11 @@ import java.util.function.Supplier;
  * order does not depend on the machine's speed.
  */
 final class LockWaitWriter implements StatementListener {
+  private static final String BACKFILL_LOCK = "FOR SHARE SKIP LOCKED";
+
   private final TableFixture table;
   private volatile Supplier<String> writes = () -> null;
+  private final Queue<String> backfillWrites = new ConcurrentLinkedQueue<>();
   private volatile boolean backfillStarted;
 
   /** Observes the changes that {@code table} opens later. */
@@ -29,13 +34,18 @@ final class LockWaitWriter implements StatementListener {
     writes = newWrites;
   }
 
+  /** Commits {@code write} between the snapshot and the row locks of the next backfill batch. */
+  void addBackfillWrite(String write) {
+    backfillWrites.add(write);
+  }
+
   boolean hasBackfillStarted() {
     return backfillStarted;
   }
 
   @Override
   public void handleScript(String script) {
-    if (script.contains("FOR SHARE SKIP LOCKED")) {
+    if (script.contains(BACKFILL_LOCK)) {
       backfillStarted = true;
     }
   }
@@ -43,6 +53,11 @@ final class LockWaitWriter implements StatementListener {
   @Override
   public void handleScript(Statement statement, String script) throws SQLException {
     handleScript(script);
+    String backfillWrite = script.contains(BACKFILL_LOCK) ? backfillWrites.poll() : null;
+    if (backfillWrite != null) {
+      statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      table.executeOnBoth(backfillWrite);
+    }
     String lock =
         "LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE".formatted(table.getLayout().getLiveTable());
     String write = script.contains(lock) ? writes.get() : null;

@@ -253,6 +253,20 @@ class ReplayBoundsTest extends CutoverTestBase {
   }
 
   @Test
+  void backfillOutlastsARowThatMovesToAnotherPartition() throws Exception {
+    LockWaitWriter lockWaitWriter = new LockWaitWriter(table);
+    Queue<String> writes = new ConcurrentLinkedQueue<>();
+    lockWaitWriter.setWrites(writes::poll);
+    ChangeExecution change = table.buildChange(DDL);
+    writes.add("INSERT INTO t SELECT 0, -generate_series(1, 10001)");
+    writes.add("UPDATE t SET n = 1 WHERE id IN (1, 4, 7, 10)");
+    lockWaitWriter.addBackfillWrite("UPDATE t SET day = 2 WHERE id IN (1, 4, 7, 10)");
+    change.prepare(NO_HOOK);
+    assertThat(table.queryNumber("SELECT count(*) FROM p2 WHERE id IN (1, 4, 7, 10)")).isEqualTo(4);
+    table.swapAndCompare(change);
+  }
+
+  @Test
   void voteAndSwapModifyABoundedNumberOfPartitions() throws Exception {
     table.executeOnBoth(
         IntStream.range(3, 150)

@@ -4,6 +4,7 @@ import static dev.lockstep.postgres.change.build.replay.ReplayStatements.BATCH_W
 import static dev.lockstep.postgres.change.build.replay.ReplayStatements.USE_INDEX_LOOKUPS;
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.SqlFailures;
@@ -38,7 +39,9 @@ record MirrorBackfill(TailCopier copier) {
             .connections()
             .runInTransaction(Durability.ASYNCHRONOUS, connection -> copyBatch(connection, filter));
       } catch (SQLException failure) {
-        if (!SqlFailures.isLockFailure(failure)) {
+        // SKIP LOCKED does not skip a row that has moved to another partition since the snapshot.
+        if (!SqlFailures.isLockFailure(failure)
+            && !SqlState.SERIALIZATION_FAILURE.equals(failure.getSQLState())) {
           throw failure;
         }
       }
