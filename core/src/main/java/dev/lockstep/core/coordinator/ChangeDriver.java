@@ -1,12 +1,8 @@
 package dev.lockstep.core.coordinator;
 
 import dev.lockstep.core.metadata.ActiveChange;
-import dev.lockstep.core.metadata.ChangeCommand;
-import dev.lockstep.core.metadata.Command;
-import dev.lockstep.core.metadata.CoordinatorCommand;
 import dev.lockstep.core.metadata.CoordinatorView;
 import dev.lockstep.core.model.ChangePhase;
-import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
@@ -21,11 +17,11 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes the {@link ChangePlanner}'s plan for one change in one epoch: it calls all shards
- * concurrently, retries, and collects their reports. Not thread-safe.
+ * Executes the {@link ChangePlanner}'s steps for one table's change in one epoch: it calls all
+ * shards concurrently, retries, and collects their reports. Not thread-safe.
  */
 final class ChangeDriver {
-  private static final long RETRY_MILLIS = 200;
+  static final long RETRY_MILLIS = 200;
   private static final long MIN_POLL_MILLIS = 100;
   private static final long MAX_POLL_MILLIS = 500;
 
@@ -46,12 +42,12 @@ final class ChangeDriver {
   private final String changeId;
   private final CoordinatorEnvironment environment;
   private final Set<Integer> unreachableShardIds;
-  private final Runnable refreshView;
+
   private final IntentWriter intentWriter;
-  private final ProgressTracker progressTracker = new ProgressTracker();
+
   private final List<ShardReport> reports = new ArrayList<>();
   private final Map<Integer, ShardCall> shardCalls = new HashMap<>();
-  private final Map<Class<?>, CallSchedule> commandSchedules = new HashMap<>();
+
   private final long startedAtMillis;
 
   private @Nullable Long decisionReadAtMillis;
@@ -61,8 +57,6 @@ final class ChangeDriver {
 
   /** While the vote could open, the shards that have not reported since then. */
   private @Nullable Set<Integer> unconfirmedShardIds;
-
-  private Transition transition = new Transition.RecordIntents();
 
   /** The request that is being repeated to a shard: a step, or a report request if null. */
   private record ShardCall(@Nullable Step step, CallSchedule schedule) {}
@@ -78,7 +72,7 @@ final class ChangeDriver {
     this.changeId = changeId;
     this.environment = environment;
     this.unreachableShardIds = unreachableShardIds;
-    this.refreshView = refreshView;
+
     this.intentWriter = new IntentWriter(epoch, changeId, shardIds, environment, refreshView);
     this.startedAtMillis = environment.getMonotonicMillis();
     for (int shardId : shardIds) {
@@ -87,25 +81,28 @@ final class ChangeDriver {
     }
   }
 
-  void sendDueRequests(CoordinatorView view, ActiveChange active) {
+  /** Returns the transition that is due unless another member of the group delays it. */
+  Transition planTransition(CoordinatorView view, ActiveChange active) {
     long nowMillis = environment.getMonotonicMillis();
     if (decisionReadAtMillis == null && active.change().decision() != null) {
       decisionReadAtMillis = nowMillis;
     }
-    transition =
-        ChangePlanner.planTransition(
-            view,
-            active,
-            new ChangeObservations(
-                reports,
-                unreachableShardIds,
-                intentWriter.getFailure(),
-                decisionReadAtMillis == null ? 0 : nowMillis - decisionReadAtMillis));
-    transition = confirmReadiness(active, nowMillis);
-    executeTransition(active);
-    if (transition instanceof Transition.Abort) {
-      // A further Begin or Prepare would lock out writers for a change that cannot commit.
-      return;
+    return ChangePlanner.planTransition(
+        view,
+        active,
+        new ChangeObservations(
+            reports,
+            unreachableShardIds,
+            intentWriter.getFailure(),
+            decisionReadAtMillis == null ? 0 : nowMillis - decisionReadAtMillis));
+  }
+
+  /** Sends the intents and steps that are due while the group awaits {@code transition}. */
+  void sendDueRequests(ActiveChange active, Transition transition) {
+    long nowMillis = environment.getMonotonicMillis();
+    if (transition instanceof Transition.RecordIntents
+        && active.change().phase() == ChangePhase.SUBMITTED) {
+      intentWriter.writeMissingIntents(active);
     }
     for (ShardReport report : reports) {
       Step step = ChangePlanner.planStep(epoch, active, report);
@@ -119,18 +116,19 @@ final class ChangeDriver {
         callShard(report.shardId(), step, nowMillis);
       }
     }
-    progressTracker.recordSample(nowMillis, active.change().controls(), reports);
+
     copyingShardCount =
         reports.stream().filter(report -> report.phase().compareTo(ShardPhase.READY) < 0).count();
   }
 
-  ChangeProgress summarizeProgress(boolean includeShards) {
-    return progressTracker.summarizeProgress(
-        changeId, reports, unreachableShardIds, transition, includeShards);
+  /** Returns the latest report of each shard, in order of id. */
+  List<ShardReport> getReports() {
+    return reports;
   }
 
   /** Delays a planned vote until every shard has repeated READY, which depends on its backlog. */
-  private Transition confirmReadiness(ActiveChange active, long nowMillis) {
+  Transition confirmReadiness(ActiveChange active, Transition transition) {
+    long nowMillis = environment.getMonotonicMillis();
     if (active.voteAttempt() != voteAttempt) {
       voteAttempt = active.voteAttempt();
       nextVoteMillis = nowMillis + VOTE_RETRY_MILLIS;
@@ -149,41 +147,11 @@ final class ChangeDriver {
         : new Transition.Wait("a current report", List.copyOf(unconfirmedShardIds));
   }
 
-  private void executeTransition(ActiveChange active) {
-    long timestamp = environment.getWallClockMillis();
-    switch (transition) {
-      case Transition.Wait _ -> {}
-      case Transition.RecordIntents _ -> intentWriter.writeMissingIntents(active);
-      case Transition.OpenVote _ ->
-          executeCommand(new CoordinatorCommand.OpenVote(epoch, changeId, timestamp));
-      case Transition.Commit _ ->
-          executeCommand(
-              new CoordinatorCommand.DecideCommit(
-                  epoch, changeId, collectYesVotes(active), timestamp, active.voteAttempt()));
-      case Transition.Abort(String reason) ->
-          executeCommand(new CoordinatorCommand.DecideAbort(epoch, changeId, reason, timestamp));
-      case Transition.Finish _ -> executeCommand(new ChangeCommand.Finish(changeId, timestamp));
-    }
-  }
-
-  private List<Integer> collectYesVotes(ActiveChange active) {
+  List<Integer> collectYesVotes(ActiveChange active) {
     return reports.stream()
         .filter(report -> ChangePlanner.isYesVote(active, report))
         .map(ShardReport::shardId)
         .toList();
-  }
-
-  private void executeCommand(Command command) {
-    CallSchedule schedule =
-        commandSchedules.computeIfAbsent(command.getClass(), _ -> new CallSchedule());
-    if (schedule.tryStartCall(environment.getMonotonicMillis())) {
-      environment.executeCommand(
-          command,
-          _ -> {
-            schedule.completeCall(environment.getMonotonicMillis() + RETRY_MILLIS);
-            refreshView.run();
-          });
-    }
   }
 
   private void callShard(int shardId, @Nullable Step step, long nowMillis) {

@@ -34,7 +34,7 @@ final class LeaseHolder {
   private final List<CallSchedule> fenceSchedules = new ArrayList<>();
   private final Set<Integer> fencedShardIds = new HashSet<>();
   private final Set<Integer> unreachableShardIds = new TreeSet<>();
-  private final Map<String, ChangeDriver> drivers = new HashMap<>();
+  private final Map<String, GroupDriver> drivers = new HashMap<>();
 
   private long renewalCount;
 
@@ -52,8 +52,8 @@ final class LeaseHolder {
         > ProtocolTimeouts.COORDINATOR_TIMEOUT_MILLIS;
   }
 
-  Optional<ChangeDriver> findDriver(String changeId) {
-    return Optional.ofNullable(drivers.get(changeId));
+  Optional<GroupDriver> findDriver(String groupId) {
+    return Optional.ofNullable(drivers.get(groupId));
   }
 
   void sendDueRequests(CoordinatorView view, boolean renewalsDelayed) {
@@ -63,21 +63,21 @@ final class LeaseHolder {
       renewLease();
     }
     Set<String> activeIds = new HashSet<>();
-    for (ActiveChange active : view.changes()) {
-      String changeId = active.change().changeId();
-      activeIds.add(changeId);
+    for (List<ActiveChange> members : view.listGroups()) {
+      List<String> changeIds = members.getFirst().change().listMemberIds();
+      activeIds.add(changeIds.getFirst());
       drivers
           .computeIfAbsent(
-              changeId,
+              changeIds.getFirst(),
               _ ->
-                  new ChangeDriver(
+                  new GroupDriver(
                       epoch,
-                      changeId,
+                      changeIds,
                       view.listMemberIds(),
                       environment,
                       unreachableShardIds,
                       refreshView))
-          .sendDueRequests(view, active);
+          .sendDueRequests(view, members);
     }
     drivers.keySet().retainAll(activeIds);
   }

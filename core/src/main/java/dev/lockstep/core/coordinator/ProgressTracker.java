@@ -14,6 +14,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /** Derives percentage, copy rate and remaining time from shard reports. Not thread-safe. */
@@ -52,7 +53,8 @@ final class ProgressTracker {
 
   private record Sample(long timeMillis, List<Work> shards) {}
 
-  void recordSample(long nowMillis, ChangeControls currentControls, List<ShardReport> reports) {
+  void recordSample(
+      long nowMillis, ChangeControls currentControls, Supplier<List<ShardReport>> reports) {
     if (controls.paused() != currentControls.paused()
         || controls.maxRowsPerSecond() != currentControls.maxRowsPerSecond()) {
       samples.clear();
@@ -60,7 +62,8 @@ final class ProgressTracker {
     controls = currentControls;
     if (samples.isEmpty() || nowMillis - samples.getLast().timeMillis() >= SAMPLE_INTERVAL_MILLIS) {
       samples.add(
-          new Sample(nowMillis, reports.stream().map(ProgressTracker::measureShard).toList()));
+          new Sample(
+              nowMillis, reports.get().stream().map(ProgressTracker::measureShard).toList()));
       if (samples.size() > ETA_SAMPLE_COUNT) {
         samples.removeFirst();
       }

@@ -3,9 +3,11 @@ package dev.lockstep.core.metadata;
 import dev.lockstep.core.TypeName;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
+import java.util.List;
 
 /**
- * Commands on a change that require no coordinator epoch. The result is ChangeResult or Rejected.
+ * Commands on a change that require no coordinator epoch. The result is ChangeResult or Rejected. A
+ * command on one member of a group applies to all.
  */
 public sealed interface ChangeCommand extends Command {
   String changeId();
@@ -22,6 +24,22 @@ public sealed interface ChangeCommand extends Command {
       ChangeOptions options,
       long timestampMillis)
       implements ChangeCommand {}
+
+  /**
+   * Takes the change slots of several tables, or of none.
+   *
+   * @param statements those of all tables in the submitted order
+   */
+  @TypeName("SubmitGroup")
+  record SubmitGroup(
+      String changeId,
+      List<String> statements,
+      List<Member> members,
+      ChangeOptions options,
+      long timestampMillis)
+      implements ChangeCommand {
+    public record Member(long tableId, long sourceVersion, ChangePlan plan) {}
+  }
 
   /** Returns the change, after writing an ABORTED tombstone if the id is unknown. */
   @TypeName("ResolveStatus")

@@ -9,16 +9,14 @@ import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Outcome;
-import dev.lockstep.core.model.PartitionKey;
-import dev.lockstep.core.model.Table;
-import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.core.model.TimelineEvent;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Applies submissions, operator controls and completion. Runs on the state machine's thread. */
+/**
+ * Applies operator controls and completion, and deduplicates submissions. Runs on the state
+ * machine's thread.
+ */
 final class ChangeHandler {
   private static final Pattern CHANGE_ID = Pattern.compile("\\P{Cc}{1,128}");
 
@@ -44,7 +42,8 @@ final class ChangeHandler {
           "a change id must have 1 to 128 characters and no control characters");
     }
     return switch (command) {
-      case ChangeCommand.Submit submit -> submitChange(submit);
+      case ChangeCommand.Submit submit -> new SubmissionHandler(state).submitChange(submit);
+      case ChangeCommand.SubmitGroup group -> new SubmissionHandler(state).submitGroup(group);
       case ChangeCommand.ResolveStatus _ -> writeTombstone(command);
       default -> rejectUnknownChange(command.changeId());
     };
@@ -54,7 +53,10 @@ final class ChangeHandler {
     ChangeControls controls = change.controls();
     long timestamp = command.timestampMillis();
     return switch (command) {
-      case ChangeCommand.Submit submit -> repeatSubmission(change, submit);
+      case ChangeCommand.Submit submit ->
+          repeatSubmission(change, submit.tableId(), submit.plan().statements());
+      case ChangeCommand.SubmitGroup group ->
+          repeatSubmission(change, change.tableId(), group.statements());
       case ChangeCommand.ResolveStatus _ -> new ChangeResult(change);
       case ChangeCommand.Cancel cancel ->
           DecisionSlot.writeOnce(state, change, Outcome.ABORT, cancel.reason(), timestamp);
@@ -86,79 +88,10 @@ final class ChangeHandler {
     };
   }
 
-  private CommandResult submitChange(ChangeCommand.Submit command) {
-    Table table = state.catalog.findTable(command.tableId()).orElse(null);
-    if (table == null) {
-      return CatalogHandler.rejectUnknownTable(command.tableId());
-    }
-    Optional<Change> running = state.findRunningChange(table.tableId());
-    if (running.isPresent()) {
-      return CatalogHandler.rejectRunningChange(running.get());
-    }
-    if (table.schemaVersion() != command.sourceVersion()) {
-      return new Rejected(
-          RejectionCode.STALE_SCHEMA_VERSION,
-          "the change was planned for schema version %d, but table \"%s\" is at version %d"
-              .formatted(command.sourceVersion(), table.name(), table.schemaVersion()));
-    }
-    PartitionKey subpartitionKey = table.findSubpartitionKey();
-    if (subpartitionKey != null && !command.plan().preservesSubpartitionKey(subpartitionKey)) {
-      return new Rejected(
-          RejectionCode.STALE_SCHEMA_VERSION,
-          "table \"%s\" received its first partitioned partition while the change was planned"
-              .formatted(table.name()));
-    }
-    // Each table has its own namespace on the shards, so PostgreSQL cannot detect this conflict.
-    Set<String> usedNames = new CatalogHandler(state).collectRelationNames();
-    table.schema().indexes().forEach(index -> usedNames.remove(index.name()));
-    for (TableSchema.Index index : command.plan().resultingSchema().indexes()) {
-      if (usedNames.contains(index.name())) {
-        return CatalogHandler.rejectDuplicateName(index.name());
-      }
-    }
-    ChangeOptions options = command.options();
-    if (options.shardTimeoutMillis() <= 0) {
-      return new Rejected(
-          RejectionCode.INVALID_ARGUMENT,
-          "shardTimeoutMillis must be positive, but is " + options.shardTimeoutMillis());
-    }
-    if (options.controls().maxRowsPerSecond() < 0) {
-      return rejectRate(options.controls());
-    }
-    MoveHandler moves = new MoveHandler(state);
-    Rejected frozen = new MembershipHandler(state).checkSchemaUnfrozen();
-    Rejected rejection = frozen != null ? frozen : moves.validateMoves(table, command.plan());
-    if (rejection != null) {
-      return rejection;
-    }
-    TimelineEvent event =
-        state.createEvent(command.timestampMillis(), TimelineEvent.Kind.SUBMITTED, "");
-    Change change =
-        new Change(
-            command.changeId(),
-            table.tableId(),
-            table.name(),
-            table.schemaVersion(),
-            ++state.lastSchemaVersion,
-            moves.allocatePartitionIds(command.plan()),
-            options,
-            options.controls(),
-            ChangePhase.SUBMITTED,
-            null,
-            event.epoch(),
-            List.of(event));
-    if (state.activeChanges.values().stream()
-        .allMatch(active -> active.change().decision() != null)) {
-      // No tick has maintained these timers since the last decision.
-      state.unreachableSinceMillis.clear();
-    }
-    return state.putActiveChange(new ActiveChange(change, List.of(), 0, 0, 0));
-  }
-
-  private static CommandResult repeatSubmission(Change change, ChangeCommand.Submit command) {
+  private static CommandResult repeatSubmission(
+      Change change, long tableId, List<String> statements) {
     boolean sameRequest =
-        change.tableId() == command.tableId()
-            && change.plan().statements().equals(command.plan().statements());
+        change.tableId() == tableId && change.listSubmittedStatements().equals(statements);
     if (sameRequest || change.tableId() == 0) {
       return new ChangeResult(change);
     }
@@ -204,10 +137,8 @@ final class ChangeHandler {
           "change %s is no longer copying: its state is %s and its phase is %s"
               .formatted(change.changeId(), change.state(), change.phase()));
     }
-    return state.putChange(
-        change
-            .withControls(controls)
-            .withEvent(state.createEvent(timestampMillis, TimelineEvent.Kind.CONTROL, detail)));
+    TimelineEvent event = state.createEvent(timestampMillis, TimelineEvent.Kind.CONTROL, detail);
+    return state.updateMembers(change, member -> member.withControls(controls).withEvent(event));
   }
 
   private CommandResult finishChange(Change change, long timestampMillis) {
@@ -218,13 +149,12 @@ final class ChangeHandler {
     if (change.phase() == ChangePhase.FINISHED) {
       return new ChangeResult(change);
     }
-    return state.putChange(
-        change
-            .withPhase(ChangePhase.FINISHED)
-            .withEvent(state.createEvent(timestampMillis, TimelineEvent.Kind.FINISHED, "")));
+    TimelineEvent event = state.createEvent(timestampMillis, TimelineEvent.Kind.FINISHED, "");
+    return state.updateMembers(
+        change, member -> member.withPhase(ChangePhase.FINISHED).withEvent(event));
   }
 
-  private static Rejected rejectRate(ChangeControls controls) {
+  static Rejected rejectRate(ChangeControls controls) {
     return new Rejected(
         RejectionCode.INVALID_ARGUMENT,
         "maxRowsPerSecond must not be negative, but is " + controls.maxRowsPerSecond());

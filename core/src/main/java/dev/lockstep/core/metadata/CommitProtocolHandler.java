@@ -77,7 +77,7 @@ final class CommitProtocolHandler {
     if (change.phase() == ChangePhase.VOTING || change.decision() != null) {
       return new ChangeResult(change);
     }
-    if (change.phase() != ChangePhase.COPYING
+    if (state.listMembers(change).stream().anyMatch(member -> member.phase() != ChangePhase.COPYING)
         || change.controls().paused()
         || change.controls().postponed()) {
       return new Rejected(
@@ -85,37 +85,42 @@ final class CommitProtocolHandler {
           "cannot open the vote of change %s in phase %s with %s"
               .formatted(change.changeId(), change.phase(), change.controls()));
     }
-    Change voting =
-        change
-            .withPhase(ChangePhase.VOTING)
-            .withEvent(state.createEvent(timestampMillis, TimelineEvent.Kind.VOTE_OPENED, ""));
-    return state.putActiveChange(
-        active
-            .withChange(voting)
-            .withVote(
-                TimerHandler.getProvisionalStartMillis(state.quorumClockMillis),
-                active.voteAttempt()));
+    TimelineEvent event = state.createEvent(timestampMillis, TimelineEvent.Kind.VOTE_OPENED, "");
+    return state.updateActiveMembers(
+        change,
+        member ->
+            member
+                .withChange(member.change().withPhase(ChangePhase.VOTING).withEvent(event))
+                .withVote(
+                    TimerHandler.getProvisionalStartMillis(state.quorumClockMillis),
+                    member.voteAttempt()));
   }
 
   private CommandResult decideCommit(ActiveChange active, CoordinatorCommand.DecideCommit command) {
     Change change = active.change();
-    boolean unanimous =
-        change.phase() == ChangePhase.VOTING
-            && command.voteAttempt() == active.voteAttempt()
-            && new HashSet<>(command.yesVotes()).containsAll(active.intentShardIds());
-    if (!unanimous && change.decision() == null) {
-      return new Rejected(
-          RejectionCode.INVALID_STATE,
-          "cannot commit change %s in phase %s with %d of %d yes votes of attempt %d"
-              .formatted(
-                  change.changeId(),
-                  change.phase(),
-                  command.yesVotes().size(),
-                  active.intentShardIds().size(),
-                  command.voteAttempt()));
+    if (change.decision() != null) {
+      return new ChangeResult(change);
     }
-    if (change.decision() == null && !change.plan().moves().isEmpty()) {
-      return state.putActiveChange(active.withHandoff(command.epoch(), active.handedOffShardIds()));
+    for (ActiveChange member : state.listActiveMembers(change)) {
+      String memberId = member.change().changeId();
+      List<Integer> yesVotes = command.getYesVotes(memberId);
+      if (change.phase() != ChangePhase.VOTING
+          || command.voteAttempt() != member.voteAttempt()
+          || !new HashSet<>(yesVotes).containsAll(member.intentShardIds())) {
+        return new Rejected(
+            RejectionCode.INVALID_STATE,
+            "cannot commit change %s in phase %s with %d of %d yes votes of attempt %d"
+                .formatted(
+                    memberId,
+                    change.phase(),
+                    yesVotes.size(),
+                    member.intentShardIds().size(),
+                    command.voteAttempt()));
+      }
+    }
+    if (state.listMembers(change).stream().anyMatch(member -> !member.plan().moves().isEmpty())) {
+      return state.updateActiveMembers(
+          change, member -> member.withHandoff(command.epoch(), member.handedOffShardIds()));
     }
     return DecisionSlot.writeOnce(state, change, Outcome.COMMIT, null, command.timestampMillis());
   }

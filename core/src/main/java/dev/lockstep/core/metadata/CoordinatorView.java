@@ -1,6 +1,7 @@
 package dev.lockstep.core.metadata;
 
 import dev.lockstep.core.OptionalField;
+import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.CoordinatorLease;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,11 @@ public record CoordinatorView(
   /** Returns the participants of every change. */
   public List<Integer> listMemberIds() {
     return IntStream.range(0, shardCount).boxed().filter(id -> !nonMemberIds.contains(id)).toList();
+  }
+
+  /** Returns the changes that share a decision, in the order of their submission. */
+  public List<List<ActiveChange>> listGroups() {
+    return ChangeGroup.groupMembers(changes, ActiveChange::change);
   }
 
   public List<ActiveChange> listUndecidedChanges() {

@@ -13,8 +13,9 @@ final class DecisionSlot {
   private DecisionSlot() {}
 
   /**
-   * Writes the decision of {@code change} unless it has one, and returns the change with whichever
-   * decision the slot holds. A COMMIT publishes the new schema version in the same log entry.
+   * Writes the decision of {@code change} and its group unless it has one, and returns the change
+   * with whichever decision the slot holds. A COMMIT publishes the new schema versions in the same
+   * log entry.
    */
   static CommandResult writeOnce(
       MetadataState state,
@@ -26,15 +27,16 @@ final class DecisionSlot {
       return new CommandResult.ChangeResult(change);
     }
     if (outcome == Outcome.COMMIT) {
-      Table table = state.catalog.findTable(change.tableId()).orElseThrow();
-      state.putTable(
-          table.withRevision(
-              new SchemaRevision(change.targetVersion(), change.changeId(), change.plan())));
+      for (Change member : state.listMembers(change)) {
+        Table table = state.catalog.findTable(member.tableId()).orElseThrow();
+        state.putTable(
+            table.withRevision(
+                new SchemaRevision(member.targetVersion(), member.changeId(), member.plan())));
+      }
     }
     String detail = reason == null ? outcome.name() : outcome + ": " + reason;
-    return state.putChange(
-        change
-            .withDecision(new Decision(outcome, reason, state.lease.epoch(), timestampMillis))
-            .withEvent(state.createEvent(timestampMillis, TimelineEvent.Kind.DECIDED, detail)));
+    Decision decision = new Decision(outcome, reason, state.lease.epoch(), timestampMillis);
+    TimelineEvent event = state.createEvent(timestampMillis, TimelineEvent.Kind.DECIDED, detail);
+    return state.updateMembers(change, member -> member.withDecision(decision).withEvent(event));
   }
 }

@@ -54,7 +54,10 @@ public record MetadataSnapshot(
   /** The version from the first backup repository on. */
   public static final int REPOSITORY_FORMAT_VERSION = 6;
 
-  public static final int FORMAT_VERSION = REPOSITORY_FORMAT_VERSION;
+  /** The version from the first change of several tables on. */
+  public static final int GROUP_FORMAT_VERSION = 7;
+
+  public static final int FORMAT_VERSION = GROUP_FORMAT_VERSION;
 
   public static final MetadataSnapshot EMPTY =
       new MetadataSnapshot(

@@ -16,10 +16,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +90,28 @@ final class MetadataState {
   CommandResult putActiveChange(ActiveChange active) {
     activeChanges.put(active.change().changeId(), active);
     return putChange(active.change());
+  }
+
+  /** Returns the members of the group of {@code change}. A recovery can have lost aborted ones. */
+  List<Change> listMembers(Change change) {
+    return change.listMemberIds().stream().map(changes::get).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the members of an unfinished change's group. They finish in one log entry. */
+  List<ActiveChange> listActiveMembers(Change change) {
+    return change.listMemberIds().stream().map(activeChanges::get).toList();
+  }
+
+  /** Replaces each member of an unfinished change's group, and returns the new {@code change}. */
+  CommandResult updateActiveMembers(Change change, UnaryOperator<ActiveChange> update) {
+    listActiveMembers(change).forEach(member -> putActiveChange(update.apply(member)));
+    return new CommandResult.ChangeResult(Objects.requireNonNull(changes.get(change.changeId())));
+  }
+
+  /** Replaces each member of the group of {@code change}, and returns the new {@code change}. */
+  CommandResult updateMembers(Change change, UnaryOperator<Change> update) {
+    listMembers(change).forEach(member -> putChange(update.apply(member)));
+    return new CommandResult.ChangeResult(Objects.requireNonNull(changes.get(change.changeId())));
   }
 
   /** Finds the change that holds the change slot of a table. */

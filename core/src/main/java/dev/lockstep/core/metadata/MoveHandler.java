@@ -100,8 +100,15 @@ final class MoveHandler {
     }
     Set<Integer> shardIds = new TreeSet<>(active.handedOffShardIds());
     shardIds.add(command.shardId());
-    return change.plan().moves().stream().map(Move::getSourceShardId).allMatch(shardIds::contains)
+    state.putActiveChange(active.withHandoff(active.handoffEpoch(), List.copyOf(shardIds)));
+    return state.listActiveMembers(change).stream().allMatch(MoveHandler::hasAllHandoffVotes)
         ? DecisionSlot.writeOnce(state, change, Outcome.COMMIT, null, command.timestampMillis())
-        : state.putActiveChange(active.withHandoff(active.handoffEpoch(), List.copyOf(shardIds)));
+        : new CommandResult.ChangeResult(change);
+  }
+
+  private static boolean hasAllHandoffVotes(ActiveChange active) {
+    return active.change().plan().moves().stream()
+        .map(Move::getSourceShardId)
+        .allMatch(active.handedOffShardIds()::contains);
   }
 }

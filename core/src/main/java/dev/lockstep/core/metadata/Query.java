@@ -62,7 +62,10 @@ public sealed interface Query<R> {
     }
   }
 
-  /** Reads one change. An empty result is not final: see {@link ChangeCommand.ResolveStatus}. */
+  /**
+   * Reads one change, or all members of its group. An empty result is not final: see {@link
+   * ChangeCommand.ResolveStatus}.
+   */
   record GetChange(String changeId) implements Query<ChangeList> {
     @Override
     public Class<ChangeList> resultType() {
@@ -70,7 +73,10 @@ public sealed interface Query<R> {
     }
   }
 
-  /** Reads the newest {@code limit} submitted changes, newest first, without tombstones. */
+  /**
+   * Reads the newest {@code limit} submitted changes, newest first, without tombstones. The members
+   * of a group count as one.
+   */
   record ListChanges(int limit) implements Query<ChangeList> {
     @Override
     public Class<ChangeList> resultType() {

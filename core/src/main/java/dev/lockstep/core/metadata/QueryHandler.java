@@ -2,9 +2,11 @@ package dev.lockstep.core.metadata;
 
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Topology;
 import java.util.Comparator;
 import java.util.List;
@@ -45,17 +47,22 @@ final class QueryHandler {
               state.formatVersion,
               state.getMembership().listShardIds(shardState -> !shardState.isMember()));
       case Query.GetChange(String changeId) ->
-          new ChangeList(Stream.ofNullable(state.changes.get(changeId)).toList());
+          listGroups(Stream.ofNullable(state.changes.get(changeId)));
       case Query.ListChanges(int limit) ->
-          new ChangeList(
+          listGroups(
               state.changes.sequencedValues().reversed().stream()
-                  .filter(change -> change.tableId() != 0)
-                  .limit(Math.max(limit, 0))
-                  .toList());
+                  .filter(
+                      change ->
+                          change.tableId() != 0 && change.changeId().equals(change.findGroupId()))
+                  .limit(Math.max(limit, 0)));
       case Query.IsRequestAccepted(String requestId) -> state.recentRequests.contains(requestId);
       case Query.GetRepository _ -> new RepositorySetting(state.repositoryLocation);
       case Query.GetTimeline _ -> new ClusterTimeline(List.copyOf(state.timeline));
     };
+  }
+
+  private ChangeList listGroups(Stream<Change> changes) {
+    return new ChangeList(changes.map(state::listMembers).flatMap(List::stream).toList());
   }
 
   private ShardView buildShardView(Query.GetShardView query) {
@@ -95,11 +102,26 @@ final class QueryHandler {
     return new ShardChange(
         change.changeId(),
         findIntent(change, shardId),
-        change.controls(),
+        divideRateLimit(change),
         change.phase(),
         change.decision(),
         active == null ? 0 : active.voteAttempt(),
         active != null && active.isHandoffOpen(state.lease.epoch()));
+  }
+
+  /** The rate limit of a shard applies to the sum of the members that copy rows. */
+  private ChangeControls divideRateLimit(Change change) {
+    ChangeControls controls = change.controls();
+    long copyCount =
+        state.listMembers(change).stream()
+            .map(Change::plan)
+            .filter(plan -> plan.strategy() == Strategy.COPY || !plan.moves().isEmpty())
+            .count();
+    return new ChangeControls(
+        controls.paused(),
+        Math.ceilDiv(controls.maxRowsPerSecond(), Math.max(copyCount, 1)),
+        controls.postponed(),
+        controls.latencyBudget());
   }
 
   /** A finished change yields an intent for every shard, so that a late shard can settle it. */

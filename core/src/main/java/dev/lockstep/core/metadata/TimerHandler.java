@@ -8,6 +8,7 @@ import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.TimelineEvent;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,9 @@ final class TimerHandler {
       state.raiseFormatVersion(MetadataSnapshot.MOVE_FORMAT_VERSION);
       interruptedChangeIds.forEach(this::startDecisionDeadline);
     }
-    for (ActiveChange active : List.copyOf(state.activeChanges.values())) {
+    for (String changeId : List.copyOf(state.activeChanges.keySet())) {
+      // The deadline of an earlier member can have modified its whole group.
+      ActiveChange active = Objects.requireNonNull(state.activeChanges.get(changeId));
       if (active.change().decision() == null) {
         expireDeadlines(active, tick, interruptedChangeIds == null);
       }

@@ -31,10 +31,12 @@ final class VoteAttempts {
             timestampMillis,
             TimelineEvent.Kind.CONTROL,
             "closed vote " + attemptCount + ": " + cause);
-    return state.putActiveChange(
-        active
-            .withChange(active.change().withPhase(ChangePhase.COPYING).withEvent(event))
-            .withVote(0, attemptCount)
-            .withHandoff(0, List.of()));
+    return state.updateActiveMembers(
+        active.change(),
+        member ->
+            member
+                .withChange(member.change().withPhase(ChangePhase.COPYING).withEvent(event))
+                .withVote(0, attemptCount)
+                .withHandoff(0, List.of()));
   }
 }

@@ -43,6 +43,23 @@ public record Change(
     return decision != null && decision.outcome() == outcome;
   }
 
+  /** Returns the ids of the changes that share this one's decision, including its own. */
+  public List<String> listMemberIds() {
+    ChangeGroup group = plan.group();
+    return group == null ? List.of(changeId) : group.changeIds();
+  }
+
+  /** Returns the id under which clients know this change. */
+  public String findGroupId() {
+    return listMemberIds().getFirst();
+  }
+
+  /** Returns the statements that were submitted under this change's id. */
+  public List<String> listSubmittedStatements() {
+    ChangeGroup group = plan.group();
+    return group == null ? plan.statements() : group.statements();
+  }
+
   public Change withPlan(ChangePlan newPlan) {
     return new Change(
         changeId,

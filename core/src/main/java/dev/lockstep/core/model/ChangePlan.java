@@ -4,6 +4,7 @@ import dev.lockstep.core.OptionalField;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The validated DDL of a change, with every input that must be equal on all shards.
@@ -18,6 +19,8 @@ import java.util.Map;
  *     are any, {@code statements} is only display text.
  * @param waitsOnInvalidRow whether a rejected row suspends its partition's copy instead of failing
  *     the change. A release that lacks the property fails the change.
+ * @param group null unless other tables share the decision. It is part of the plan so that the
+ *     shards store it for a recovery of the metadata.
  */
 public record ChangePlan(
     List<String> statements,
@@ -28,7 +31,8 @@ public record ChangePlan(
     TableSchema resultingSchema,
     @OptionalField List<Move> moves,
     @OptionalField List<ShardPlan> shardPlans,
-    @OptionalField boolean waitsOnInvalidRow) {
+    @OptionalField boolean waitsOnInvalidRow,
+    @OptionalField @Nullable ChangeGroup group) {
   /** The plan that the shards {@code shardIds} run. */
   public record ShardPlan(List<Integer> shardIds, ChangePlan plan) {}
 
@@ -83,7 +87,8 @@ public record ChangePlan(
         resultingSchema,
         moves,
         List.of(),
-        false);
+        false,
+        null);
   }
 
   /** Returns what {@code shardId} runs: no statement if it already has a convergence's schema. */
@@ -111,7 +116,8 @@ public record ChangePlan(
         resultingSchema,
         moves,
         shardPlans,
-        waitsOnInvalidRow);
+        waitsOnInvalidRow,
+        group);
   }
 
   /** Returns whether the statements are known to be valid for partitions with {@code key}. */
@@ -156,7 +162,8 @@ public record ChangePlan(
         resultingSchema,
         moves,
         shardPlans,
-        waitsOnInvalidRow);
+        waitsOnInvalidRow,
+        group);
   }
 
   public ChangePlan withMoves(List<Move> newMoves) {
@@ -169,7 +176,8 @@ public record ChangePlan(
         resultingSchema,
         newMoves,
         shardPlans,
-        waitsOnInvalidRow);
+        waitsOnInvalidRow,
+        group);
   }
 
   public ChangePlan withWaitOnInvalidRow(boolean waits) {
@@ -182,7 +190,22 @@ public record ChangePlan(
         resultingSchema,
         moves,
         shardPlans,
-        waits);
+        waits,
+        group);
+  }
+
+  public ChangePlan withGroup(ChangeGroup newGroup) {
+    return new ChangePlan(
+        statements,
+        settings,
+        strategy,
+        strategyReason,
+        constants,
+        resultingSchema,
+        moves,
+        shardPlans,
+        waitsOnInvalidRow,
+        newGroup);
   }
 
   /** Returns whether the shard must hand off before the COMMIT, even if its moves are cancelled. */

@@ -45,8 +45,8 @@ class ChangeDriverTest implements CoordinatorEnvironment {
           MetadataSnapshot.FORMAT_VERSION,
           List.of());
 
-  private final ChangeDriver driver =
-      new ChangeDriver(1, "change", List.of(0, 1), this, new TreeSet<>(), () -> {});
+  private final GroupDriver driver =
+      new GroupDriver(1, List.of("change"), List.of(0, 1), this, new TreeSet<>(), () -> {});
   private final ShardPhase[] phases = {ShardPhase.READY, ShardPhase.READY};
   private final List<Command> commands = new ArrayList<>();
   private final List<Runnable> replies = new ArrayList<>();
@@ -127,7 +127,7 @@ class ChangeDriverTest implements CoordinatorEnvironment {
 
   private void runRounds(int roundCount) {
     for (int round = 0; round < roundCount; round++) {
-      driver.sendDueRequests(VIEW, active);
+      driver.sendDueRequests(VIEW, List.of(active));
       replies.forEach(Runnable::run);
       replies.clear();
       nowMillis += 10;

@@ -34,6 +34,7 @@ final class CommandSenders {
           CatalogCommand.DropTable _,
           CatalogCommand.DropRelations _,
           ChangeCommand.Submit _,
+          ChangeCommand.SubmitGroup _,
           ChangeCommand.Cancel _ ->
           Set.of(NodeRole.GATEWAY);
       // An agent follows the partitions of an adopted server.

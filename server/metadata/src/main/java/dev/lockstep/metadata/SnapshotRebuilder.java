@@ -8,6 +8,7 @@ import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangePlan;
@@ -42,7 +43,8 @@ import java.util.stream.Stream;
 /**
  * Reconstructs the metadata. The decision of a change is the first that exists of: the one that a
  * shard applied, the one that a witness stores, the one in the surviving log, the operator's if
- * every shard voted yes and every source of moves handed off, and ABORT.
+ * every shard voted yes and every source of moves handed off, and ABORT. The members of a group get
+ * the first decision that exists for any of them.
  */
 final class SnapshotRebuilder {
   /** Exceeds what the lost group can have allocated without any shard seeing it. */
@@ -114,9 +116,7 @@ final class SnapshotRebuilder {
                                 table.partitions().stream().mapToLong(Partition::partitionId))));
     long lastSchemaVersion = epoch + skipCounter(changes.stream().mapToLong(Change::targetVersion));
     return new MetadataSnapshot(
-        membership.version() == 0
-            ? MetadataSnapshot.MOVE_FORMAT_VERSION
-            : MetadataSnapshot.MEMBERSHIP_FORMAT_VERSION,
+        selectFormatVersion(changes, membership),
         position,
         new CoordinatorLease(epoch, null, 0, 0),
         0,
@@ -142,6 +142,15 @@ final class SnapshotRebuilder {
         List.of(),
         membership,
         survivingLog.repositoryLocation());
+  }
+
+  private static int selectFormatVersion(List<Change> changes, Membership membership) {
+    if (changes.stream().anyMatch(change -> change.plan().group() != null)) {
+      return MetadataSnapshot.GROUP_FORMAT_VERSION;
+    }
+    return membership.version() == 0
+        ? MetadataSnapshot.MOVE_FORMAT_VERSION
+        : MetadataSnapshot.MEMBERSHIP_FORMAT_VERSION;
   }
 
   /** Returns a value above every value that a counter with {@code observedValues} can have had. */
@@ -182,10 +191,55 @@ final class SnapshotRebuilder {
                       ? rebuilt
                       : known);
         });
+    for (List<Change> members : ChangeGroup.groupMembers(changes.values(), Function.identity())) {
+      Decision decision = selectGroupDecision(members, records);
+      for (Change member : members) {
+        if (!decision.equals(member.decision())) {
+          changes.put(member.changeId(), replaceDecision(member, decision, records));
+        }
+      }
+    }
     applyOperatorOutcomes(changes, records);
     return changes.values().stream()
         .sorted(Comparator.comparingLong(Change::targetVersion))
         .toList();
+  }
+
+  /** A COMMIT that only the surviving log has must be safe for every member. */
+  private Decision selectGroupDecision(
+      List<Change> members, Map<String, List<ShardChange>> records) {
+    List<String> memberIds = members.stream().map(Change::changeId).toList();
+    return Stream.of(
+            memberIds.stream()
+                .flatMap(id -> records.getOrDefault(id, List.of()).stream())
+                .map(ShardChange::decision),
+            witnessed.stream()
+                .filter(change -> memberIds.contains(change.changeId()))
+                .map(change -> requireNonNull(change.decision()))
+                .sorted(Comparator.comparingLong(Decision::epoch).reversed()),
+            members.stream()
+                .filter(member -> member.hasOutcome(Outcome.ABORT))
+                .map(Change::decision),
+            members.stream().map(Change::decision))
+        .flatMap(Function.identity())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Change replaceDecision(
+      Change change, Decision decision, Map<String, List<ShardChange>> records) {
+    String changeId = change.changeId();
+    Change undecided =
+        survivingLog.changes().stream()
+            .filter(logged -> logged.changeId().equals(changeId) && logged.decision() == null)
+            .findFirst()
+            .orElseGet(
+                () ->
+                    records.containsKey(changeId)
+                        ? createChange(changeId, records.get(changeId))
+                        : change);
+    return finishChange(undecided, decision);
   }
 
   /** Replaces the presumed aborts in {@code changes} that a client may have seen as COMMITTED. */
@@ -193,8 +247,9 @@ final class SnapshotRebuilder {
       Map<String, Change> changes, Map<String, List<ShardChange>> records) {
     List<String> inDoubtIds =
         changes.values().stream()
-            .filter(change -> isInDoubt(change, records.getOrDefault(change.changeId(), List.of())))
-            .map(Change::changeId)
+            .filter(change -> isInDoubt(change, records))
+            .map(Change::findGroupId)
+            .distinct()
             .toList();
     if (!operatorOutcomes.keySet().containsAll(inDoubtIds)) {
       throw new IllegalStateException(
@@ -213,18 +268,16 @@ final class SnapshotRebuilder {
                     .formatted(
                         changeId,
                         change == null ? "unknown" : change.state(),
-                        describeMissingHandoff(records.getOrDefault(changeId, List.of()))));
+                        change == null
+                            ? ""
+                            : describeMissingHandoff(listGroupRecords(change, records))));
           }
           if (!change.hasOutcome(outcome)) {
-            Change undecided =
-                survivingLog.changes().stream()
-                    .filter(
-                        logged -> logged.changeId().equals(changeId) && logged.decision() == null)
-                    .findFirst()
-                    .orElseGet(() -> createChange(changeId, requireNonNull(records.get(changeId))));
-            changes.put(
-                changeId,
-                finishChange(undecided, new Decision(outcome, null, epoch, timestampMillis)));
+            Decision decision = new Decision(outcome, null, epoch, timestampMillis);
+            for (String memberId : change.listMemberIds()) {
+              changes.computeIfPresent(
+                  memberId, (_, member) -> replaceDecision(member, decision, records));
+            }
           }
         });
   }
@@ -245,10 +298,19 @@ final class SnapshotRebuilder {
     return intent != null && intent.plan().isSource(intent.shardId()) && !record.handoffOpen();
   }
 
-  private boolean isInDoubt(Change change, List<ShardChange> records) {
+  private static List<ShardChange> listGroupRecords(
+      Change change, Map<String, List<ShardChange>> records) {
+    return change.listMemberIds().stream()
+        .flatMap(id -> records.getOrDefault(id, List.of()).stream())
+        .toList();
+  }
+
+  private boolean isInDoubt(Change change, Map<String, List<ShardChange>> records) {
+    List<ShardChange> votes = listGroupRecords(change, records);
     return createAbort().equals(change.decision())
-        && !records.isEmpty()
-        && countYesVotes(records, records.getFirst().voteAttempt()) == shards.size();
+        && !votes.isEmpty()
+        && countYesVotes(votes, votes.getFirst().voteAttempt())
+            == (long) shards.size() * change.listMemberIds().size();
   }
 
   /**

@@ -16,6 +16,7 @@ import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangePlan;
@@ -179,6 +180,51 @@ class SnapshotRebuilderTest {
         .changes()
         .getFirst()
         .state();
+  }
+
+  @Test
+  void commitOfOneMemberCommitsItsGroup() {
+    assertThat(
+            recoverGroup(
+                Map.of(),
+                createMember("a", ChangePhase.VOTING, null),
+                createMember("a#2", ChangePhase.APPLYING, COMMIT)))
+        .containsExactly(ChangeState.COMMITTED, ChangeState.COMMITTED);
+  }
+
+  @Test
+  void groupIsInDoubtOnlyWithTheVotesOfEveryMember() {
+    ShardChange first = createMember("a", ChangePhase.VOTING, null);
+    ShardChange second = createMember("a#2", ChangePhase.VOTING, null);
+    assertThat(recoverGroup(Map.of(), first, createMember("a#2", ChangePhase.COPYING, null)))
+        .containsExactly(ChangeState.ABORTED, ChangeState.ABORTED);
+    assertThatThrownBy(() -> recoverGroup(Map.of(), first, second))
+        .hasMessageStartingWith("in doubt: a. ");
+    assertThat(recoverGroup(Map.of("a", Outcome.COMMIT), first, second))
+        .containsExactly(ChangeState.COMMITTED, ChangeState.COMMITTED);
+  }
+
+  private static ShardChange createMember(String changeId, ChangePhase phase, Decision decision) {
+    ChangeGroup group = new ChangeGroup(List.of("a", "a#2"), List.of());
+    int tableId = group.changeIds().indexOf(changeId) + 1;
+    return new ShardChange(
+        changeId,
+        new Intent(
+            changeId, 0, tableId, "", 1, tableId + 1, ChangePlan.EMPTY.withGroup(group), List.of()),
+        ChangeControls.DEFAULT,
+        phase,
+        decision);
+  }
+
+  private static Stream<ChangeState> recoverGroup(
+      Map<String, Outcome> operatorOutcomes, ShardChange... records) {
+    return new SnapshotRebuilder(
+            List.of(createShard(1, List.of(), records)),
+            List.of(),
+            MetadataSnapshot.EMPTY,
+            operatorOutcomes,
+            0)
+        .buildSnapshot(10, List.of(), Membership.INITIAL).changes().stream().map(Change::state);
   }
 
   @Test

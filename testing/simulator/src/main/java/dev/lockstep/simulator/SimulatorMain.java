@@ -35,6 +35,9 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--moves", description = "Let the changes move partitions.")
   boolean moves;
 
+  @Option(names = "--groups", description = "Simulate changes of several tables.")
+  boolean groups;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new SimulatorMain()).execute(arguments));
   }
@@ -45,12 +48,7 @@ public final class SimulatorMain implements Callable<Integer> {
       System.err.printf("--count (%d) and --shards (%d) must be positive%n", seedCount, shardCount);
       return CommandLine.ExitCode.USAGE;
     }
-    Consumer<Scheduler> simulation =
-        failover
-            ? FailoverSimulation::run
-            : moves
-                ? scheduler -> ChangeSimulation.runWithMoves(scheduler, shardCount)
-                : scheduler -> ChangeSimulation.run(scheduler, shardCount);
+    Consumer<Scheduler> simulation = selectSimulation();
     if (trace) {
       simulation.accept(new Scheduler(firstSeed, System.out::println));
       return 0;
@@ -61,5 +59,16 @@ public final class SimulatorMain implements Callable<Integer> {
         .failures()
         .forEach((seed, error) -> System.out.printf("FAILED --seed %d: %s%n", seed, error));
     return summary.failures().isEmpty() ? 0 : 1;
+  }
+
+  private Consumer<Scheduler> selectSimulation() {
+    if (failover) {
+      return FailoverSimulation::run;
+    } else if (groups) {
+      return scheduler -> ChangeSimulation.runWithGroups(scheduler, shardCount);
+    }
+    return moves
+        ? scheduler -> ChangeSimulation.runWithMoves(scheduler, shardCount)
+        : scheduler -> ChangeSimulation.run(scheduler, shardCount);
   }
 }

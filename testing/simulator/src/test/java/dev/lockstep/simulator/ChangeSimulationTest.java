@@ -56,6 +56,22 @@ class ChangeSimulationTest {
   }
 
   @Test
+  void promisesHoldAcrossTheTablesOfAGroup() {
+    SeedRunner.Summary summary =
+        SeedRunner.runSeeds(1, 2_000, scheduler -> ChangeSimulation.runWithGroups(scheduler, 4));
+    assertThat(summary.failures())
+        .as("replay with bin/simulate --groups --trace --seed SEED")
+        .isEmpty();
+    assertThat(summary.counters())
+        .containsKeys(
+            "member COMMITTED",
+            "member COMMITTED with moves",
+            "member ABORTED",
+            "join served",
+            "WITHDRAW");
+  }
+
+  @Test
   void promisesHoldWithOneShard() {
     runSeeds(500, 1);
   }

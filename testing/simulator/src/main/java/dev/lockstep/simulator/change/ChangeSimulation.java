@@ -39,6 +39,15 @@ public final class ChangeSimulation {
     runPhases(simulation);
   }
 
+  /** Like {@link #run}, with changes of both tables, which move partitions in half of the runs. */
+  public static void runWithGroups(Scheduler scheduler, int shardCount) {
+    ChangeSimulation simulation = new ChangeSimulation(scheduler, shardCount);
+    simulation.cluster.submitsGroups = true;
+    simulation.cluster.movesPartitions = scheduler.drawBoolean(0.5);
+    new SimulatedJoinClient(simulation.cluster).start();
+    runPhases(simulation);
+  }
+
   private static void runPhases(ChangeSimulation simulation) {
     simulation.runWithFaults();
     simulation.checkFinalAnswers();
@@ -60,7 +69,9 @@ public final class ChangeSimulation {
     // A delayed operator request could pause or submit a change during the liveness checks.
     cluster.metadata.setWriteFault(
         command ->
-            command instanceof ChangeCommand.Submit || command instanceof ChangeCommand.SetPaused);
+            command instanceof ChangeCommand.Submit
+                || command instanceof ChangeCommand.SubmitGroup
+                || command instanceof ChangeCommand.SetPaused);
     // Requests that the metadata accepted earlier commit within this time.
     scheduler.runFor(50);
     for (ActiveChange active : cluster.checker.getMetadata().activeChanges()) {
@@ -89,6 +100,10 @@ public final class ChangeSimulation {
         cluster.checker.getMetadata().activeChanges());
     for (Change change : cluster.checker.getMetadata().changes()) {
       String reason = change.reason();
+      if (change.plan().group() != null) {
+        scheduler.incrementCounter(
+            "member " + change.state() + (change.plan().moves().isEmpty() ? "" : " with moves"));
+      }
       scheduler.incrementCounter(
           reason == null
               ? "committed"

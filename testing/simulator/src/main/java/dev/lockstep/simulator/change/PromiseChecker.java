@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 
@@ -75,6 +76,7 @@ final class PromiseChecker {
         checkChange(previous, change);
       }
     }
+    current.changes().forEach(this::checkGroup);
     List<Change> running =
         current.changes().stream().filter(change -> change.state() == ChangeState.RUNNING).toList();
     checkInvariant(
@@ -95,6 +97,40 @@ final class PromiseChecker {
         .activeChanges()
         .forEach(active -> intentShardIds.put(active.change().changeId(), active.intentShardIds()));
     metadata = current;
+  }
+
+  private void checkGroup(Change change) {
+    for (String memberId : change.listMemberIds()) {
+      Change member = knownChanges.get(memberId);
+      checkInvariant(
+          member != null
+              && Objects.equals(member.decision(), change.decision())
+              && member.state() == change.state(),
+          "P3: the members of a group have different outcomes",
+          change,
+          memberId);
+    }
+  }
+
+  /** Checks the versions, by table id, that one statement saw of all tables. */
+  void checkJoin(Map<Long, Long> versions) {
+    for (Change change : metadata.changes()) {
+      if (change.hasOutcome(Outcome.COMMIT)) {
+        checkInvariant(
+            change.listMemberIds().stream()
+                    .map(this::getChange)
+                    .map(
+                        member ->
+                            requireNonNull(versions.get(member.tableId()))
+                                >= member.targetVersion())
+                    .distinct()
+                    .count()
+                == 1,
+            "P2: a join saw one table of a group new and the other old",
+            versions,
+            change);
+      }
+    }
   }
 
   private void checkChange(Change previous, Change change) {

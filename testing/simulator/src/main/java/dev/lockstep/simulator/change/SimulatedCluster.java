@@ -36,6 +36,9 @@ final class SimulatedCluster {
   /** Whether the changes of the operator have moves, and gateways route writes by partition. */
   boolean movesPartitions;
 
+  /** Whether the operator also submits changes of both tables. */
+  boolean submitsGroups;
+
   /** For a change that must abort, the shard with a row that violates its schema. */
   final Map<String, Integer> invalidRowShardIds = new HashMap<>();
 

@@ -5,7 +5,9 @@ import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Move;
@@ -38,10 +40,10 @@ final class SimulatedOperator extends SimulatedNode {
                 new Query.GetCatalog(),
                 reply ->
                     reply.ifPresent(
-                        catalog -> sendRequest(scheduler.drawElement(catalog.tables())))));
+                        catalog -> sendRequest(catalog, scheduler.drawElement(catalog.tables())))));
   }
 
-  private void sendRequest(Table table) {
+  private void sendRequest(Catalog catalog, Table table) {
     if (cluster.movesPartitions && table.partitions().size() < 4) {
       cluster.metadata.executeCommand(this, drawPartitionCommand(table), _ -> {});
     }
@@ -49,20 +51,56 @@ final class SimulatedOperator extends SimulatedNode {
         switch (scheduler.drawInt(6)) {
           case 0 -> drawPartitionCommand(table);
           case 1 -> cluster.profile == FaultProfile.ALL ? drawControlCommand() : drawSubmit(table);
-          default -> drawSubmit(table);
+          default ->
+              cluster.submitsGroups && scheduler.drawBoolean(0.7)
+                  ? drawGroup(catalog, table)
+                  : drawSubmit(table);
         };
     cluster.metadata.executeCommand(
         this,
         command,
         reply -> {
-          if (reply.isEmpty() && command instanceof ChangeCommand.Submit submit) {
+          if (reply.isEmpty()
+              && command instanceof ChangeCommand submit
+              && (submit instanceof ChangeCommand.Submit
+                  || submit instanceof ChangeCommand.SubmitGroup)) {
             cluster.metadata.executeCommand(
                 this, new ChangeCommand.ResolveStatus(submit.changeId(), 0), _ -> {});
           }
         });
   }
 
-  private Command drawSubmit(Table table) {
+  private Command drawGroup(Catalog catalog, Table firstTable) {
+    ChangeCommand.Submit first = drawSubmit(firstTable);
+    Table second =
+        catalog.tables().stream()
+            .filter(table -> !table.equals(firstTable))
+            .findFirst()
+            .orElseThrow();
+    if (cluster.profile == FaultProfile.ALL && scheduler.drawBoolean(0.1)) {
+      cluster.invalidRowShardIds.put(
+          ChangeGroup.createChangeIds(first.changeId(), 2).getLast(),
+          scheduler.drawInt(cluster.shards.size()));
+    }
+    return new ChangeCommand.SubmitGroup(
+        first.changeId(),
+        List.of(),
+        List.of(
+            new ChangeCommand.SubmitGroup.Member(
+                first.tableId(), first.sourceVersion(), first.plan()),
+            new ChangeCommand.SubmitGroup.Member(
+                second.tableId(), second.schemaVersion(), drawPlan(second))),
+        first.options(),
+        0);
+  }
+
+  private ChangePlan drawPlan(Table table) {
+    return cluster.movesPartitions
+        ? ChangePlan.EMPTY.withMoves(drawMoves(table))
+        : ChangePlan.EMPTY;
+  }
+
+  private ChangeCommand.Submit drawSubmit(Table table) {
     String changeId = "change-" + ++changeCount;
     ChangeOptions options = ChangeOptions.DEFAULT;
     if (cluster.profile == FaultProfile.ALL) {
@@ -77,12 +115,7 @@ final class SimulatedOperator extends SimulatedNode {
       }
     }
     return new ChangeCommand.Submit(
-        changeId,
-        table.tableId(),
-        table.schemaVersion(),
-        cluster.movesPartitions ? ChangePlan.EMPTY.withMoves(drawMoves(table)) : ChangePlan.EMPTY,
-        options,
-        0);
+        changeId, table.tableId(), table.schemaVersion(), drawPlan(table), options, 0);
   }
 
   private List<Move> drawMoves(Table table) {
