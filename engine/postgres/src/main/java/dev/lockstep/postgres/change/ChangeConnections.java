@@ -74,6 +74,7 @@ public final class ChangeConnections implements AutoCloseable {
       """;
 
   private final ConnectionSource source;
+  private final TableLayout layout;
   private final String setupScript;
   private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
   private final BulkConnections bulkConnections = new BulkConnections();
@@ -82,6 +83,7 @@ public final class ChangeConnections implements AutoCloseable {
 
   public ChangeConnections(ConnectionSource source, TableLayout layout, SessionSettings settings) {
     this.source = source;
+    this.layout = layout;
     this.setupScript =
         AgentSessionSettings.RESET_SCRIPT
             + SESSION_SETUP
@@ -89,6 +91,10 @@ public final class ChangeConnections implements AutoCloseable {
             + quoteLiteral(layout.workNamespace())
             + ";"
             + ClientSearchPath.confineSettings(settings, layout).buildApplyStatement();
+  }
+
+  TableLayout getLayout() {
+    return layout;
   }
 
   BulkConnections getBulkConnections() {

@@ -18,6 +18,22 @@ public interface ShardEnvironment extends ConnectionSource {
    */
   long getFreeDiskBytes();
 
+  /**
+   * Returns the bytes that bulk work may still write on the fullest host of the shard: its copies,
+   * indexes, spools and their WAL. It is about {@link Long#MAX_VALUE} if the free space is unknown.
+   */
+  default long getBulkDiskBytes() {
+    return Math.max(0, getFreeDiskBytes() - DiskGuard.RESERVE_BYTES - DiskGuard.MIN_MARGIN_BYTES);
+  }
+
+  /**
+   * Asks each host of the shard with less than {@code minFreeBytes} to remove the WAL that no
+   * standby or archive needs. Returns whether one may yet free some. The caller repeats it.
+   */
+  default boolean reclaimWal(long minFreeBytes) {
+    return false;
+  }
+
   /** Returns a directory on the node's data disk, for large temporary files. */
   Path getSpoolDirectory();
 

@@ -2,6 +2,7 @@ package dev.lockstep.postgres.change;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -56,7 +57,8 @@ public final class SqlFailures {
 
   /** Returns whether either other sessions or the statement itself can have caused the failure. */
   public static boolean isPossiblyDeterministic(SQLException failure) {
-    return AMBIGUOUS_STATES.contains(getState(failure)) && isRaisedByServer(failure);
+    return AMBIGUOUS_STATES.contains(getState(failure))
+        && (isRaisedByServer(failure) || failure.getCause() instanceof IOException);
   }
 
   /** Returns false for the engine's own errors, such as a failed verification. */

@@ -1,7 +1,6 @@
 package dev.lockstep.postgres.change;
 
 import dev.lockstep.common.PeriodicTask;
-import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.throttle.BackendIsolation;
@@ -21,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the bulk tasks of one change: copy chunks, index builds and verification scans. It obeys
- * the operator's controls, the {@link HostScheduler} of each replica's host, and standby lag.
- * Thread-safe; tasks are admitted in arrival order.
+ * the operator's controls, the {@link HostScheduler} of each replica's host, standby lag and the
+ * {@link DiskGuard}. Thread-safe; tasks are admitted in arrival order.
  */
 public final class Throttle {
   /** A task that may keep {@code workerCount} processors busy. */
@@ -30,9 +29,6 @@ public final class Throttle {
   public interface BulkTask<T> {
     T call(int workerCount) throws SQLException, InterruptedException;
   }
-
-  /** The free space that a change leaves to client writes and WAL. */
-  public static final long DISK_RESERVE_BYTES = 512L << 20;
 
   private static final double MIN_RATE_TO_GROWTH_RATIO = 6;
   private static final Duration MAX_BURST_TIME = Duration.ofMillis(250);
@@ -57,6 +53,7 @@ public final class Throttle {
   private final ChangeConnections connections;
   private final HostScheduler host;
   private final BackendIsolation isolation;
+  private final DiskGuard disk;
   private final String requesterId = UUID.randomUUID().toString();
   private final ReentrantLock admissionQueue = new ReentrantLock(true);
   private final ReentrantLock rateQueue = new ReentrantLock(true);
@@ -84,14 +81,20 @@ public final class Throttle {
     this.connections = connections;
     this.host = environment.getHostScheduler();
     this.isolation = environment.getBackendIsolation();
+    this.disk = new DiskGuard(environment, connections);
+  }
+
+  public DiskGuard getDiskGuard() {
+    return disk;
   }
 
   public void setControls(ChangeControls controls) {
     this.controls = controls;
   }
 
-  public boolean isPaused() {
-    return controls.paused();
+  /** Returns whether the operator or a full disk stops the bulk work. */
+  public boolean isPaused() throws InterruptedException {
+    return controls.paused() || disk.findShortage(0).isPresent();
   }
 
   public int getMaxWorkerCount() {
@@ -119,26 +122,7 @@ public final class Throttle {
 
   /** Describes why no task is being admitted. */
   public Optional<String> findWait() {
-    return Optional.ofNullable(waitReason);
-  }
-
-  /**
-   * Checks that the disk keeps its reserve after {@code requiredBytes} more are written.
-   *
-   * @throws SQLException with state 53100 otherwise
-   */
-  public void checkFreeDisk(long requiredBytes) throws SQLException {
-    long freeBytes = environment.getFreeDiskBytes();
-    if (freeBytes - requiredBytes < DISK_RESERVE_BYTES) {
-      throw new SQLException(
-          "not enough disk space: %d MiB are free on %s, the change requires %d MiB more, and %d MiB are reserved for client writes"
-              .formatted(
-                  freeBytes >> 20,
-                  environment.getFullestNodeName(),
-                  requiredBytes >> 20,
-                  DISK_RESERVE_BYTES >> 20),
-          SqlState.DISK_FULL);
-    }
+    return disk.findWait().or(() -> Optional.ofNullable(waitReason));
   }
 
   /** Waits until the change is not paused and the rate limit permits {@code rowCount} more rows. */
@@ -147,7 +131,7 @@ public final class Throttle {
     try {
       rowCredit = Math.min(rowCredit + collectRowCredit(), getRowBudget(MAX_BURST_TIME));
       rowCredit -= (double) (rowCount + unchargedRowCount.getAndSet(0));
-      while (rowCredit < 0 || controls.paused()) {
+      while (rowCredit < 0 || isPaused()) {
         Thread.sleep(POLL_INTERVAL);
         rowCredit += collectRowCredit();
       }
@@ -179,7 +163,7 @@ public final class Throttle {
     int workerCount = acquireWorkers(minWorkerCount, usableWorkerCount);
     long startNanos = System.nanoTime();
     try (PeriodicTask heartbeat =
-        new PeriodicTask("bulk heartbeat", HEARTBEAT_INTERVAL, this::requestGrant)) {
+        new PeriodicTask("bulk heartbeat", HEARTBEAT_INTERVAL, this::superviseTask)) {
       heartbeat.start();
       return callIsolated(() -> task.call(workerCount));
     } finally {
@@ -254,6 +238,7 @@ public final class Throttle {
           Thread.sleep(CONGESTION_POLL_INTERVAL);
         }
         activeUntilNanos = System.nanoTime() + ACTIVITY_TIMEOUT.toNanos();
+        disk.recordCopy(byteCount);
         return true;
       }
       Thread.sleep(POLL_INTERVAL);
@@ -312,11 +297,11 @@ public final class Throttle {
     host.releaseWorkers(workerCount);
   }
 
-  private @Nullable String findDelay(BulkGrant current) {
+  private @Nullable String findDelay(BulkGrant current) throws InterruptedException {
     if (controls.paused()) {
       return "the operator to resume the change";
     }
-    Optional<String> delay = replicationDelay;
+    Optional<String> delay = disk.findShortage(0).or(() -> replicationDelay);
     if (delay.isPresent()) {
       return delay.get();
     }
@@ -356,6 +341,11 @@ public final class Throttle {
     }
     grant = requestGrant();
     workerLimit = grant.computeWorkerCount(maxWorkerCount);
+  }
+
+  private void superviseTask() throws SQLException, InterruptedException {
+    requestGrant();
+    disk.guardRunningTasks();
   }
 
   /** The request also tells the standbys and the machine's other nodes that this one is working. */

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,7 @@ public final class PostgresServer implements AutoCloseable {
     this.directory.selectInstallation();
     this.postmaster = new Postmaster(this.directory);
     this.configuration = new ServerConfiguration(this.directory, port);
-    this.directory.writeFile(ServerConfiguration.WAL_LIMIT_FILE, "");
+    this.directory.writeFile(ServerConfiguration.OVERRIDES_FILE, "");
     this.port = port;
     this.passwords = new RolePasswords(passwords);
   }
@@ -276,10 +277,14 @@ public final class PostgresServer implements AutoCloseable {
     postmaster.sendSignal("HUP");
   }
 
-  /** Overrides the setting max_wal_size from the next start or reload. Thread-safe. */
-  public synchronized void overrideMaxWalSize(long byteCount) throws IOException {
-    directory.writeFile(
-        ServerConfiguration.WAL_LIMIT_FILE, "max_wal_size=" + (byteCount >> 20) + "MB\n");
+  /** Overrides {@code settings} from the next start or reload. Thread-safe. */
+  public void overrideSettings(Map<String, String> settings) throws IOException {
+    configuration.updateOverrides(overrides -> overrides.putAll(settings));
+  }
+
+  /** Reverts {@link #overrideSettings} for {@code names}. Thread-safe. */
+  public void removeOverrides(Set<String> names) throws IOException {
+    configuration.updateOverrides(overrides -> overrides.keySet().removeAll(names));
   }
 
   /**

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ final class ServerConfiguration {
   static final String CERTIFICATE_LOGIN_ADDRESS = "127.0.0.254";
 
   private static final String USER_MAP_FILE = "pg_ident.conf";
-  static final String WAL_LIMIT_FILE = "wal-limit.conf";
+  static final String OVERRIDES_FILE = "wal-limit.conf";
 
   private static final String MAX_LOCKS_SETTING = "max_locks_per_transaction";
   private static final String ACCESS_RULES_FILE = "pg_hba.conf";
@@ -38,6 +39,7 @@ final class ServerConfiguration {
 
   private final ServerDirectory directory;
   private final int port;
+  private final Map<String, String> runtimeOverrides = new TreeMap<>();
   private boolean tlsEnabled;
   private int minLocksPerTransaction;
   private @Nullable Integer storedMaxConnections;
@@ -69,6 +71,12 @@ final class ServerConfiguration {
         REVOCATION_SETTINGS_FILE,
         formatAssignments(new TreeMap<>(Map.of("ssl_ca_file", path, "ssl_crl_file", path)), "\n")
             + "\n");
+  }
+
+  /** Edits the settings that take precedence over those of {@link #writeSettings}. Thread-safe. */
+  synchronized void updateOverrides(Consumer<Map<String, String>> editor) throws IOException {
+    editor.accept(runtimeOverrides);
+    directory.writeFile(OVERRIDES_FILE, formatAssignments(runtimeOverrides, "\n") + "\n");
   }
 
   /** Takes effect for the next replication connection. Thread-safe. */
@@ -129,7 +137,7 @@ final class ServerConfiguration {
         SETTINGS_FILE,
         "%s\ninclude_if_exists '%s'\ninclude_if_exists '%s'\n"
             .formatted(
-                formatAssignments(settings, "\n"), WAL_LIMIT_FILE, REVOCATION_SETTINGS_FILE));
+                formatAssignments(settings, "\n"), OVERRIDES_FILE, REVOCATION_SETTINGS_FILE));
   }
 
   /** A server that counts as having no data has a name that cannot acknowledge commits. */

@@ -344,22 +344,36 @@ class CaptureHazardTest {
   }
 
   @Test
-  void shrinkingDiskFailsTheChangeAndNotTheWriters() throws Exception {
+  void shrinkingDiskSuspendsTheChangeAndNotTheWriters() throws Exception {
     ChangeExecution change = table.startThrottledChange(DDL, 500);
-    table.getEnvironment().setFreeDiskBytes(Throttle.DISK_RESERVE_BYTES - 1);
+    table.getEnvironment().setFreeDiskBytes(DiskGuard.RESERVE_BYTES - 1);
+    assertThat(TableFixture.waitForDiskShortage(change)).contains("the primary: 511 MiB are free");
+    table.executeOnBoth("INSERT INTO t VALUES (0, -1, '1')");
+    table.getEnvironment().setFreeDiskBytes(Long.MAX_VALUE);
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void copyThatTakesTheReserveFailsTheChangeAndNotTheWriters() throws Exception {
+    ChangeExecution change = table.startThrottledChange(DDL, 500);
+    table.getEnvironment().setFreeDiskBytes(8_192);
     assertThat(waitForFailure(change).sqlState()).isEqualTo("53100");
     table.executeOnBoth("INSERT INTO t VALUES (0, -1, '1')");
     table.abortAndCompare(change);
   }
 
   @Test
-  void copyThatCannotFitFailsBeforeItsFirstRow() throws Exception {
-    table.getEnvironment().setFreeDiskBytes(Throttle.DISK_RESERVE_BYTES + 100_000);
+  void copyThatCannotFitWaitsBeforeItsFirstRow() throws Exception {
+    table
+        .getEnvironment()
+        .setFreeDiskBytes(DiskGuard.RESERVE_BYTES + DiskGuard.MIN_MARGIN_BYTES + 100_000);
     ChangeExecution change = table.beginChange(DDL);
     change.startBuild();
-    assertThat(waitForFailure(change).message()).contains("not enough disk space");
+    TableFixture.waitForDiskShortage(change);
     assertThat(table.queryNumber("SELECT count(*) FROM " + table.getLayout().getShadowTable()))
         .isZero();
+    table.getEnvironment().setFreeDiskBytes(Long.MAX_VALUE);
+    table.commitAndCompare(change);
   }
 
   @Test

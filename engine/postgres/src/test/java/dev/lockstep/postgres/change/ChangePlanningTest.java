@@ -283,7 +283,7 @@ class ChangePlanningTest {
               - (strategy == Strategy.COPY ? 0 : estimate.tableBytes());
       assertThat(estimate.extraBytes()).isCloseTo(writtenBytes, Percentage.withPercentage(10));
       assertThat(estimate.transientBytes()).isGreaterThan(writtenBytes);
-      assertThat(estimate.reserveBytes()).isEqualTo(Throttle.DISK_RESERVE_BYTES);
+      assertThat(estimate.reserveBytes()).isEqualTo(DiskGuard.RESERVE_BYTES);
     }
   }
 

@@ -348,10 +348,22 @@ class InPlaceChangeTest {
   }
 
   @Test
-  void fullDiskFailsTheBuild() throws Exception {
-    table.getEnvironment().setFreeDiskBytes(Throttle.DISK_RESERVE_BYTES - 1);
+  void fullDiskSuspendsTheBuild() throws Exception {
+    table.getEnvironment().setFreeDiskBytes(DiskGuard.RESERVE_BYTES - 1);
     ChangeExecution change = table.beginChange(DDL);
     change.startBuild();
+    TableFixture.waitForDiskShortage(change);
+    assertThat(change.getProgress().ready()).isFalse();
+    table.getEnvironment().setFreeDiskBytes(Long.MAX_VALUE);
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void indexesThatTakeTheReserveFailTheBuild() throws Exception {
+    ChangeExecution change = table.beginChange(DDL);
+    change.startBuild();
+    TableFixture.waitUntilReady(change);
+    table.getEnvironment().setFreeDiskBytes(8_192);
     assertThat(TableFixture.waitForFailure(change).sqlState()).isEqualTo(SqlState.DISK_FULL);
     table.abortAndCompare(change);
   }

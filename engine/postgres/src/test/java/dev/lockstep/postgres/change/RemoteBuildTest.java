@@ -256,11 +256,24 @@ class RemoteBuildTest {
   }
 
   @Test
-  void fullDiskFailsTheChangeBeforeTheCopy() throws Exception {
+  void fullDiskSuspendsTheMoveBeforeTheCopy() throws Exception {
     try (MoveFixture move = createFixture(10)) {
       move.beginChange("", Strategy.COPY);
-      move.getTable().getEnvironment().setFreeDiskBytes(0);
+      move.getTable().getEnvironment().setFreeDiskBytes(DiskGuard.RESERVE_BYTES - 1);
+      move.getSource().startBuild();
       move.getTarget().startBuild();
+      TableFixture.waitForDiskShortage(move.getTarget());
+      assertThat(countIncomingRows(move)).isZero();
+      move.getTable().getEnvironment().setFreeDiskBytes(Long.MAX_VALUE);
+      move.commitAndCompare(WRITES);
+    }
+  }
+
+  @Test
+  void incomingCopyThatTakesTheReserveFailsTheMove() throws Exception {
+    try (MoveFixture move = createFixture(10)) {
+      move.buildChange("", Strategy.COPY);
+      move.getTable().getEnvironment().setFreeDiskBytes(0);
       assertThat(waitForFailure(move.getTarget()).message()).contains("not enough disk space");
     }
   }

@@ -127,6 +127,18 @@ public final class TableFixture implements AutoCloseable {
     return change.getProgress().failure();
   }
 
+  /** Waits until {@code change} reports a lack of disk space, and returns that report. */
+  public static String waitForDiskShortage(ChangeExecution change) {
+    return await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              assertThat(change.getProgress().failure()).isNull();
+              return String.valueOf(change.getProgress().waitingFor());
+            },
+            reason -> reason.startsWith("disk space on"));
+  }
+
   /** Returns whether a crash of the server can have caused {@code sqlState}. */
   static boolean isDisconnection(String sqlState) {
     return sqlState.startsWith("08") || sqlState.startsWith("57P");

@@ -105,7 +105,7 @@ class PostgresServerTest {
 
   @Test
   void overrideOfMaxWalSizeOutlastsARestartWithOtherSettings() throws Exception {
-    POSTGRES.getServer().overrideMaxWalSize(200 << 20);
+    POSTGRES.getServer().overrideSettings(Map.of("max_wal_size", "200MB"));
     POSTGRES.getServer().start(Map.of("max_wal_size", "100MB"));
     try (Connection connection = POSTGRES.getAdminLogin().openConnection()) {
       assertThat(Jdbc.queryList(connection, "SHOW max_wal_size", row -> row.getString(1)))

@@ -49,7 +49,17 @@ record PrimaryEnvironment(
   public String getFullestNodeName() {
     return findFullerStandby()
         .map(Map.Entry::getKey)
-        .orElseGet(ShardEnvironment.super::getFullestNodeName);
+        .orElseGet(
+            () ->
+                primary
+                    .replication()
+                    .findNodeName()
+                    .orElse(ShardEnvironment.super.getFullestNodeName()));
+  }
+
+  @Override
+  public boolean reclaimWal(long minFreeBytes) {
+    return primary.replication().reclaimWal(minFreeBytes);
   }
 
   private Optional<Map.Entry<String, Long>> findFullerStandby() {

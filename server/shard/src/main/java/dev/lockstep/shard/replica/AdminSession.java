@@ -55,6 +55,13 @@ public final class AdminSession implements AutoCloseable {
         });
   }
 
+  /** Ends the current WAL segment of a primary, and writes a record to the next. */
+  void switchWalSegment() throws SQLException {
+    execute(
+        "SET synchronous_commit = local; SELECT pg_switch_wal(), pg_logical_emit_message(true,"
+            + " 'lockstep', '')");
+  }
+
   void assignPasswords() throws SQLException {
     callWithConnection(
         open -> {

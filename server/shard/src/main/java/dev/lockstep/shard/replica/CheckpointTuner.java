@@ -109,7 +109,7 @@ final class CheckpointTuner implements AutoCloseable {
   }
 
   private void applyLimit(int shardId, PostgresServer server, long limitBytes) throws IOException {
-    server.overrideMaxWalSize(limitBytes);
+    server.overrideSettings(Map.of("max_wal_size", (limitBytes >> 20) + "MB"));
     // Unlike SIGHUP, a query cannot terminate a postmaster that is just starting.
     try (AdminSession session = new AdminSession(server, INTERVAL)) {
       session.execute("SELECT pg_reload_conf()");

@@ -26,5 +26,8 @@ public interface ClusterAccess {
 
   CompletableFuture<ReplicaProbe.Response> probeNode(String nodeName, ReplicaProbe probe);
 
+  /** Asks a node to shrink its WAL. The result tells whether it may yet free some. */
+  CompletableFuture<Boolean> reclaimWal(String nodeName, int shardId);
+
   StandbyPlan prepareStandby(String primary, StandbyRequest request);
 }

@@ -34,6 +34,7 @@ public final class HostedReplicas implements AutoCloseable {
   private final Map<Integer, ShardReplica> replicas;
   private final Map<Integer, PostgresServer> servers;
   private final CheckpointTuner tuner;
+  private final WalReclaimer reclaimer;
 
   private final PeriodicTask removal;
   private final PeriodicTask revocation;
@@ -54,6 +55,7 @@ public final class HostedReplicas implements AutoCloseable {
     this.drain = new NodeDrain(context.dataDirectory());
     this.isolation = new IsolationMonitor(metadata);
     this.tuner = tuner;
+    this.reclaimer = new WalReclaimer(context, servers);
     this.replicas = replicas;
     this.servers = Map.copyOf(servers);
   }
@@ -101,6 +103,7 @@ public final class HostedReplicas implements AutoCloseable {
     }
     HostedReplicas hosted = new HostedReplicas(context, metadata, replicas, servers, tuner);
     hosted.removal.start();
+    hosted.reclaimer.start();
     hosted.isolation.start();
     hosted.revocation.start();
     context.credentials().getRevocations().addListener(hosted.revocation::trigger);
@@ -177,6 +180,7 @@ public final class HostedReplicas implements AutoCloseable {
         () -> replicas.values().stream().anyMatch(ShardReplica::isReplaceablePrimary));
     isolation.close();
     tuner.close();
+    reclaimer.close();
     Parallel.forEach(List.copyOf(replicas.values()), ShardReplica::close);
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -38,6 +39,7 @@ final class ReplicationMonitor implements Replication, AutoCloseable {
   /** A replicated write, which covers every transaction below {@code oldestRunningXid}. */
   record Heartbeat(long lsn, long oldestRunningXid) {}
 
+  private final String nodeName;
   private final PostgresServer server;
   private final boolean hasStandbys;
   private final StandbyDiskMonitor diskMonitor;
@@ -52,6 +54,7 @@ final class ReplicationMonitor implements Replication, AutoCloseable {
   private volatile boolean closed;
 
   ReplicationMonitor(ReplicaEnvironment environment, ShardPlacement placement) {
+    this.nodeName = environment.nodeName();
     this.server = environment.server();
     this.hasStandbys = !placement.listStandbys().isEmpty();
     this.diskMonitor = new StandbyDiskMonitor(environment, placement);
@@ -91,6 +94,16 @@ final class ReplicationMonitor implements Replication, AutoCloseable {
   @Override
   public Map<String, Long> readStandbyFreeBytes() {
     return diskMonitor.readFreeBytes();
+  }
+
+  @Override
+  public boolean reclaimWal(long minFreeBytes) {
+    return diskMonitor.reclaimWal(minFreeBytes);
+  }
+
+  @Override
+  public Optional<String> findNodeName() {
+    return Optional.of(nodeName);
   }
 
   @Override

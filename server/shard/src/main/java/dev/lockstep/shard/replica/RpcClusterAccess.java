@@ -64,6 +64,11 @@ record RpcClusterAccess(RpcClient rpc, MetadataClient metadata) implements Clust
   }
 
   @Override
+  public CompletableFuture<Boolean> reclaimWal(String nodeName, int shardId) {
+    return rpc.callAsync(nodeName, WalReclaimer.RECLAIM_WAL, shardId, TIMEOUT);
+  }
+
+  @Override
   public StandbyPlan prepareStandby(String primary, StandbyRequest request) {
     return rpc.call(primary, PREPARE_STANDBY, request, TIMEOUT);
   }

@@ -4,23 +4,29 @@ import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.model.ShardPlacement;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** Reads the free disk space of a primary's standbys on demand. Thread-safe. */
+/**
+ * Reads the free disk space of a primary's standbys, and has WAL reclaimed, on demand. Thread-safe.
+ */
 final class StandbyDiskMonitor {
   private static final long REFRESH_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long REPLY_TIMEOUT_MILLIS = 1_000;
+
+  private record ReclaimRequest(long nanos, CompletableFuture<Boolean> reply) {}
 
   private final ReplicaEnvironment environment;
   private final ShardPlacement placement;
   private final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
 
   // Guarded by this.
+  private final Map<String, ReclaimRequest> reclaimRequests = new HashMap<>();
   private long refreshNanos = System.nanoTime() - MAX_AGE_NANOS;
   private CompletableFuture<?> requiredRefresh = CompletableFuture.allOf();
 
@@ -36,6 +42,34 @@ final class StandbyDiskMonitor {
   Map<String, Long> readFreeBytes() {
     refreshIfDue().join();
     return Map.copyOf(freeBytes);
+  }
+
+  /** See {@link dev.lockstep.shard.primary.Replication#reclaimWal}. */
+  synchronized boolean reclaimWal(long minFreeBytes) {
+    Map<String, Long> freeBytesByNode = new HashMap<>(freeBytes);
+    freeBytesByNode.put(environment.nodeName(), environment.server().getFreeDiskBytes());
+    boolean reclaiming = false;
+    for (Map.Entry<String, Long> node : freeBytesByNode.entrySet()) {
+      reclaiming |= node.getValue() < minFreeBytes && requestReclaim(node.getKey());
+    }
+    return reclaiming;
+  }
+
+  /** Returns the latest reply of the node, or true before the first. */
+  private boolean requestReclaim(String nodeName) {
+    ReclaimRequest last = reclaimRequests.get(nodeName);
+    long ageNanos = last == null ? MAX_AGE_NANOS : System.nanoTime() - last.nanos();
+    if (ageNanos >= REFRESH_INTERVAL_NANOS) {
+      reclaimRequests.put(
+          nodeName,
+          new ReclaimRequest(
+              System.nanoTime(),
+              environment
+                  .cluster()
+                  .reclaimWal(nodeName, placement.shardId())
+                  .exceptionally(_ -> false)));
+    }
+    return last == null || ageNanos >= MAX_AGE_NANOS || last.reply().getNow(false);
   }
 
   private synchronized CompletableFuture<?> refreshIfDue() {

@@ -129,9 +129,7 @@ public final class StandbyRegistry {
       return null;
     }
     for (long lsn = wal.flushedLsn(); lsn <= position.lsn(); lsn = wal.getSegmentEnd(lsn) + 1) {
-      session.execute(
-          "SET synchronous_commit = local; SELECT pg_switch_wal(), pg_logical_emit_message(true,"
-              + " 'lockstep', '')");
+      session.switchWalSegment();
     }
     return position.lsn() < wal.getSegmentEnd(forkLsn)
         ? null

@@ -238,6 +238,11 @@ final class ReplicaSetFixture implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Boolean> reclaimWal(String nodeName, int shardId) {
+      return CompletableFuture.completedFuture(false);
+    }
+
+    @Override
     public CompletableFuture<Duration> readLeaseAge(int shardId) {
       return CompletableFuture.completedFuture(Duration.ZERO);
     }

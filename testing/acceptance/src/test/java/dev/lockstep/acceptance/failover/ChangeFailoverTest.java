@@ -189,7 +189,7 @@ class ChangeFailoverTest extends LoadedClusterTestBase {
   }
 
   @Test
-  void abortsBeforeTheDiskOfAStandbyIsFull() throws Exception {
+  void waitsWhileTheDiskOfAStandbyIsFull() throws Exception {
     String standbyName = loaded.readPlacement(shardId).listStandbys().getLast();
     LocalNode standby = cluster.getNode(standbyName);
     Path disk = standby.getDataDirectory().resolve("shard-" + shardId);
@@ -206,8 +206,14 @@ class ChangeFailoverTest extends LoadedClusterTestBase {
       LoadedCluster.runCommand(
           "fallocate", "-l", disk.toFile().getUsableSpace() - freeBytes, disk.resolve("filler"));
 
-      assertThat(cluster.runCli("wait", changeId).toString())
-          .contains("ABORTED", "MiB are free on " + standbyName);
+      await()
+          .atMost(LoadedCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.runCli("status", changeId).stdout())
+                      .contains("disk space on " + standbyName));
+      assertThat(cluster.runCli("cancel", changeId).exitCode()).isZero();
+      assertThat(cluster.runCli("wait", changeId).toString()).contains("ABORTED");
       String sql = StandardChange.B.buildStatements(loaded.readTable().name()).getFirst();
       CommandOutput dryRun = cluster.runCli("alter", "--dry-run", "--json", "-c", sql);
       assertThat(dryRun.exitCode()).as("the free space is below the reserve").isEqualTo(2);

@@ -20,6 +20,7 @@ import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -103,7 +104,7 @@ class UnreplicatedShardTest {
   }
 
   @Test
-  void abortsAChangeBeforeTheDiskIsFull() throws Exception {
+  void suspendsAChangeWhileTheDiskIsFull() throws Exception {
     Path disk = node.getDataDirectory();
     var mount =
         new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", disk.toString());
@@ -129,9 +130,18 @@ class UnreplicatedShardTest {
             disk.toFile().getUsableSpace() - (128 << 20),
             disk.resolve("filler"));
 
+        await()
+            .atMost(LoadedCluster.TIMEOUT)
+            .untilAsserted(
+                () ->
+                    assertThat(cluster.runCli("status", "full").stdout())
+                        .containsPattern("disk space on shard-0: \\d+ MiB are free"));
+        assertThat(cluster.runCli("throttle", "full", "0").exitCode()).isZero();
+        assertThat(cluster.runCli("status", "full").stdout()).contains("disk space on shard-0");
+
+        Files.delete(disk.resolve("filler"));
         CommandOutput outcome = cluster.runCli("wait", "full");
-        assertThat(outcome.exitCode()).isEqualTo(1);
-        assertThat(outcome.toString()).contains("disk");
+        assertThat(outcome.exitCode()).as(outcome.toString()).isZero();
         assertThat(traffic.findViolations(connection)).isEmpty();
         assertThat(traffic.describeErrors()).isEmpty();
         assertThat(cluster.runCli("verify").exitCode()).isZero();

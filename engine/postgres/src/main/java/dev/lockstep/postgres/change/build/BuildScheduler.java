@@ -168,7 +168,7 @@ public final class BuildScheduler {
   }
 
   private void runRound() throws SQLException, InterruptedException {
-    context.throttle().checkFreeDisk(0);
+    context.throttle().getDiskGuard().checkReserve();
     new DirectPartitionDdl(context).followPartitions(this);
     if (!initialized) {
       initializeBuilds();
@@ -211,13 +211,6 @@ public final class BuildScheduler {
     admission.sampleSizes();
     if (!loaded) {
       finalMaintenance.loadAnalysisState();
-      context
-          .throttle()
-          .checkFreeDisk(
-              checkpoints.stream()
-                  .filter(checkpoint -> checkpoint.phase() == PartitionPhase.PENDING)
-                  .mapToLong(checkpoint -> admission.getSize(checkpoint.tables()).totalBytes())
-                  .sum());
     }
     Set<PartitionTables> current =
         checkpoints.stream().map(PartitionCheckpoint::tables).collect(Collectors.toSet());
@@ -260,15 +253,22 @@ public final class BuildScheduler {
     if (!admission.canStart(build)) {
       return false;
     }
+    long requiredBytes = admission.getSize(build.getTables()).totalBytes();
     threads.put(
         build,
-        Thread.ofVirtual().name("build-" + build.getTables().name()).start(() -> runBuild(build)));
+        Thread.ofVirtual()
+            .name("build-" + build.getTables().name())
+            .start(() -> runBuild(build, requiredBytes)));
     return true;
   }
 
-  private void runBuild(PartitionBuild build) {
+  /** The capture starts only if {@code requiredBytes} fit, because its log grows during a wait. */
+  private void runBuild(PartitionBuild build, long requiredBytes) {
     failures.runWithRetries(
         () -> {
+          if (build.getState().phase() == PartitionPhase.PENDING) {
+            context.throttle().getDiskGuard().awaitSpace(requiredBytes);
+          }
           try {
             new DirectPartitionDdl(context)
                 .addRetry(

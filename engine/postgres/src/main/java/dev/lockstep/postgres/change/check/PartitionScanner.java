@@ -136,7 +136,7 @@ public record PartitionScanner(
         String rows =
             "SELECT * FROM %s WHERE %s ORDER BY %s LIMIT %d"
                 .formatted(table, condition, key, limit);
-        throttle.checkFreeDisk(0);
+        throttle.getDiskGuard().requireSpace();
         long startNanos = System.nanoTime();
         Batch batch = checkBatch(rows, maxCount - invalidRows.size());
         long fittingCount = limit * TARGET_BATCH_TIME.toNanos() / (System.nanoTime() - startNanos);

@@ -129,7 +129,7 @@ public final class ChangeEngine {
     if (intent.plan().statements().isEmpty()) {
       PlacementChange placement = new PlacementChange(intent, layout, connections);
       return intent.plan().isSource(intent.shardId())
-          ? new MoveSourceChange(placement, intent, layout, connections)
+          ? new MoveSourceChange(placement, environment, intent, layout, connections)
           : placement;
     }
     TableHosting hosting =
@@ -139,7 +139,7 @@ public final class ChangeEngine {
     CopyAndSwapChange copy =
         new CopyAndSwapChange(environment, intent, layout, connections, hosting);
     if (intent.plan().isSource(intent.shardId())) {
-      return new MoveSourceChange(copy, intent, layout, connections);
+      return new MoveSourceChange(copy, environment, intent, layout, connections);
     }
     if (intent.plan().strategy() == Strategy.COPY) {
       return copy;

@@ -240,6 +240,7 @@ final class InPlaceBuild {
       waitReason = null;
       return () -> earlyObjects.addChecks(current);
     }
+    throttle.getDiskGuard().checkReserve();
     updateReadiness(complete);
     return NO_WORK;
   }
@@ -262,7 +263,6 @@ final class InPlaceBuild {
       waitReason = blockerWait.orElse(null);
       ready = blockerWait.isEmpty();
     } else {
-      throttle.checkFreeDisk(0);
       waitReason =
           connections
               .callWithConnection(
@@ -342,10 +342,6 @@ final class InPlaceBuild {
 
   private IndexScheduler.Task createIndexTask(PartitionIndex index) {
     return new IndexScheduler.Task(
-        true,
-        (size, workerCount) -> {
-          throttle.checkFreeDisk(size.rowCount() * ChangeEstimator.ESTIMATED_INDEX_ENTRY_BYTES);
-          indexes.buildIndex(index, workerCount);
-        });
+        true, (_, workerCount) -> indexes.buildIndex(index, workerCount));
   }
 }

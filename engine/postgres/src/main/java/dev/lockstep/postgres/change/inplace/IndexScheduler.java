@@ -7,6 +7,7 @@ import dev.lockstep.postgres.change.BuildProgress.PartitionState;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.build.context.BuildFailures;
+import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
 import java.sql.SQLException;
@@ -125,6 +126,9 @@ final class IndexScheduler {
       long chargedRowCount = awaitRateLimit(name, size.rowCount());
       for (Task task : missing) {
         long parallelRowCount = task.isParallel() ? size.rowCount() : 0;
+        throttle
+            .getDiskGuard()
+            .awaitSpace(parallelRowCount * ChangeEstimator.ESTIMATED_INDEX_ENTRY_BYTES);
         throttle.runTask(
             Math.clamp(
                 parallelRowCount / MAX_ROWS_PER_WORKER, 1, (throttle.getMaxWorkerCount() + 1) / 2),

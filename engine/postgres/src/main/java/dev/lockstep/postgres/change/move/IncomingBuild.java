@@ -145,10 +145,9 @@ final class IncomingBuild {
   private void copyAndVerify(RemoteReplay replay) throws SQLException, InterruptedException {
     String incarnation = replay.getCapture().getIncarnation();
     if (replay.getCheckpoint().phase() == PartitionPhase.PENDING) {
+      context.throttle().getDiskGuard().awaitSpace(totalBlockCount * BlockStream.BLOCK_BYTES);
       replay.commitCheckpoint(
           Durability.ASYNCHRONOUS, _ -> new Checkpoint(PartitionPhase.COPYING, 0, incarnation));
-      // A failure is permanent only after the checkpoint names the incarnation.
-      context.throttle().checkFreeDisk(totalBlockCount * BlockStream.BLOCK_BYTES);
     }
     copiedBlockCount.set(replay.getCheckpoint().startBlock());
     long startNanos = System.nanoTime();
@@ -243,7 +242,6 @@ final class IncomingBuild {
       if (delayNanos > 0) {
         Thread.sleep(Duration.ofNanos(delayNanos));
       } else {
-        context.throttle().checkFreeDisk(0);
         runVerifiedRound(replay.getCapture().serverRun(), true, IncomingBuild::getDelay);
       }
     }

@@ -10,8 +10,10 @@ import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.DiskGuard;
 import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableIndexes;
@@ -55,6 +57,7 @@ public final class MoveSourceChange implements ChangeExecution {
 
   private final ChangeExecution local;
   private final ChangeConnections connections;
+  private final DiskGuard diskGuard;
   private final WriterLocks locks;
   private final Intent intent;
   private final TableLayout layout;
@@ -65,7 +68,12 @@ public final class MoveSourceChange implements ChangeExecution {
   private final Thread captureThread;
 
   public MoveSourceChange(
-      ChangeExecution local, Intent intent, TableLayout layout, ChangeConnections connections) {
+      ChangeExecution local,
+      ShardEnvironment environment,
+      Intent intent,
+      TableLayout layout,
+      ChangeConnections connections) {
+    this.diskGuard = new DiskGuard(environment, connections);
     this.connections = connections;
     this.locks = new WriterLocks(connections);
     this.local = local;
@@ -77,7 +85,19 @@ public final class MoveSourceChange implements ChangeExecution {
     this.captureThread =
         Thread.ofVirtual()
             .name("capture-" + layout.workNamespace())
-            .unstarted(() -> failures.runWithRetries(this::capturePartitions));
+            .unstarted(
+                () -> {
+                  failures.runWithRetries(this::capturePartitions);
+                  failures.runWithRetries(this::guardDisk);
+                });
+  }
+
+  /** The logs grow while a target waits. */
+  private void guardDisk() throws SQLException, InterruptedException {
+    while (failures.getPermanentFailure() == null) {
+      Thread.sleep(Duration.ofSeconds(1));
+      diskGuard.checkReserve();
+    }
   }
 
   /**

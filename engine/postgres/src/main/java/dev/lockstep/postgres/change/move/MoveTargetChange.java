@@ -161,6 +161,7 @@ public final class MoveTargetChange implements ChangeExecution {
       while (failures.getPermanentFailure() == null) {
         Thread.sleep(Duration.ofSeconds(1));
         stopBuildsExcept(moves);
+        throttle.getDiskGuard().checkReserve();
         throttle.recordGrowth(
             builds.values().stream().mapToDouble(running -> running.build().getGrowthRate()).sum());
       }
@@ -200,8 +201,10 @@ public final class MoveTargetChange implements ChangeExecution {
       build.ifPresent(running -> partitions.put(move.partition().name(), running.getState()));
       if (build.filter(IncomingBuild::isReady).isEmpty()) {
         wait =
-            failures
-                .findRetryReason()
+            throttle
+                .getDiskGuard()
+                .findWait()
+                .or(failures::findRetryReason)
                 .orElse(
                     "partition %s of shard %d"
                         .formatted(move.partition().name(), move.getSourceShardId()));

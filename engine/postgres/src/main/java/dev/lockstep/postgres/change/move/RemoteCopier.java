@@ -54,7 +54,6 @@ final class RemoteCopier {
    * Copies some blocks, or ends the phase COPYING. Returns false if it must wait for the source.
    */
   boolean tryCopyBlocks() throws SQLException, InterruptedException {
-    context.throttle().checkFreeDisk(0);
     context.throttle().awaitRowBudget(0);
     context.throttle().awaitChunk(0);
     Checkpoint before = replay.getCheckpoint();

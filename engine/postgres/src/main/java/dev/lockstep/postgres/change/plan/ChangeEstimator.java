@@ -7,10 +7,10 @@ import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.WalUsage;
 import dev.lockstep.postgres.change.ClientSearchPath;
+import dev.lockstep.postgres.change.DiskGuard;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
-import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.plan.SampleConversion.Sizes;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -115,7 +115,7 @@ public final class ChangeEstimator {
           tableBytes,
           extraBytes,
           retainedWalBytes + estimateSortBytes(written, sizes, environment.getMaxWorkerCount()),
-          Throttle.DISK_RESERVE_BYTES + slotBytes,
+          DiskGuard.RESERVE_BYTES + slotBytes,
           environment.getFreeDiskBytes(),
           Jdbc.queryList(
               connection, QUERY_BLOCKERS, row -> row.getString(1), layout.getLiveTable()));
@@ -137,7 +137,7 @@ public final class ChangeEstimator {
           0,
           0,
           walGrowthBytes,
-          Throttle.DISK_RESERVE_BYTES,
+          DiskGuard.RESERVE_BYTES,
           environment.getFreeDiskBytes(),
           List.of());
     }
