@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The rounds of one metadata leader for one repository. A round records a restore point, makes the
- * primaries archive their WAL, and starts the base backups without which a shard is not restorable.
- * One thread runs the rounds; the accessors are thread-safe.
+ * primaries archive their WAL, and starts the base backups and the expiry that are due. One thread
+ * runs the rounds; the accessors are thread-safe.
  */
 final class RepositoryDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RepositoryDriver.class);
@@ -52,6 +52,7 @@ final class RepositoryDriver {
   private final RpcClient rpc;
   private final String location;
   private final Supplier<MetadataSnapshot> currentMetadata;
+  private final RepositoryMaintenance maintenance = new RepositoryMaintenance();
   private final Deque<RestorePoint> recentPoints = new ArrayDeque<>();
   private final Map<Integer, Thread> backupThreads = new TreeMap<>();
   private final Map<Integer, String> backupFailures = new ConcurrentHashMap<>();
@@ -102,13 +103,16 @@ final class RepositoryDriver {
         .ifPresent(point -> restorableMillis = point.timeMillis());
     boolean retriesEarly = true;
     try {
+      Repository repository = Repository.openOwned(location, context.cluster().clusterId());
+      // A full repository accepts no point, and needs the expiry most.
+      maintenance.startIfDue(repository, shards.stream().map(ShardPlacement::shardId).toList());
       Optional<String> obstacle = RestorePointRules.findObstacle(metadata);
       obstacle.ifPresent(reason -> found.add("no restore point: " + reason));
       if (obstacle.isEmpty()
           && states.values().stream().filter(ArchiveState::continuesArchive).count()
               == shards.size()) {
         retriesEarly = pauseTimeout.compareTo(MAX_PAUSE_TIMEOUT) < 0;
-        recordPoint(metadata, shards);
+        recordPoint(repository, metadata, shards);
         retriesEarly = false;
       }
     } catch (IOException failure) {
@@ -119,6 +123,7 @@ final class RepositoryDriver {
       found.add("no restore point: " + Repository.describeFailure(failure));
     }
     shards.forEach(shard -> continueArchiving(shard, states.get(shard.shardId())));
+    maintenance.findProblem().ifPresent(found::add);
     if (!found.isEmpty() && !found.equals(problems)) {
       LOG.info("repository {}: {}", location, String.join("; ", found));
     }
@@ -148,10 +153,7 @@ final class RepositoryDriver {
           if (!call.isCompletedExceptionally()) {
             ArchiveState state = call.join();
             states.put(shardId, state);
-            problem =
-                state.lacksBackup()
-                    ? backupFailures.getOrDefault(shardId, "it awaits a base backup")
-                    : state.problem();
+            problem = state.problem() == null ? backupFailures.get(shardId) : state.problem();
           }
           if (problem != null) {
             found.add("shard " + shardId + ": " + problem);
@@ -172,9 +174,9 @@ final class RepositoryDriver {
             });
   }
 
-  private void recordPoint(MetadataSnapshot before, List<ShardPlacement> shards)
+  private void recordPoint(
+      Repository repository, MetadataSnapshot before, List<ShardPlacement> shards)
       throws IOException, InterruptedException {
-    Repository repository = Repository.openOwned(location, context.cluster().clusterId());
     Map<Integer, String> primaries = new TreeMap<>();
     shards.forEach(
         shard -> primaries.put(shard.shardId(), Objects.requireNonNull(shard.primary())));
@@ -224,7 +226,9 @@ final class RepositoryDriver {
               CALL_TIMEOUT);
     }
     Thread backup = backupThreads.get(shardId);
-    if (state.lacksBackup() && (backup == null || !backup.isAlive())) {
+    if (!state.lacksBackup() && !maintenance.isBackupDue(shardId)) {
+      backupFailures.remove(shardId);
+    } else if (backup == null || !backup.isAlive()) {
       backupThreads.put(shardId, Thread.startVirtualThread(() -> takeBackup(shard)));
     }
   }
@@ -233,6 +237,7 @@ final class RepositoryDriver {
     try {
       // The next leader joins a running backup, because it uses the same job id.
       var _ = new RepositoryJobs(rpc).takeBackup(shard, location, "automatic " + location);
+      maintenance.recordBackup(shard.shardId(), System.currentTimeMillis());
       backupFailures.remove(shard.shardId());
     } catch (IOException failure) {
       backupFailures.put(shard.shardId(), Repository.describeFailure(failure));

@@ -26,10 +26,14 @@ public final class RepositoryCommands {
       name = "init",
       description =
           "Starts continuous archiving. Every metadata and shard node must be running, and reach"
-              + " the directory at the same path.")
+              + " the location.")
   void initializeRepository(
       @Mixin ClusterOption cluster,
-      @Parameters(paramLabel = "LOCATION", description = "A new or empty shared directory.")
+      @Parameters(
+              paramLabel = "LOCATION",
+              description =
+                  "A new or empty shared directory, or"
+                      + " s3://BUCKET/PREFIX?region=REGION&endpoint=URL.")
           String location,
       @Option(
               names = "--retention",
@@ -37,11 +41,19 @@ public final class RepositoryCommands {
               defaultValue = "168h",
               converter = DurationConverter.class,
               description = "How far back times stay restorable; ${DEFAULT-VALUE} by default.")
-          Duration retention)
+          Duration retention,
+      @Option(
+              names = "--backup-interval",
+              paramLabel = "DURATION",
+              defaultValue = "24h",
+              converter = DurationConverter.class,
+              description = "The time between a shard's base backups; ${DEFAULT-VALUE} by default.")
+          Duration backupInterval)
       throws IOException, InterruptedException {
     try (ClusterConnection connection = cluster.openConnection()) {
       String normalized = Repository.normalizeLocation(location);
-      new RepositoryControl(connection).initializeRepository(normalized, retention);
+      new RepositoryControl(connection)
+          .initializeRepository(normalized, new Repository.Policy(retention, backupInterval));
       System.out.printf(
           "Archiving to %s. Times are restorable once every shard has its first base backup.%n",
           normalized);
@@ -50,9 +62,7 @@ public final class RepositoryCommands {
 
   @Command(
       name = "backup",
-      description =
-          "Takes a base backup of every shard, waits until it is restorable, and deletes what the"
-              + " retention no longer requires.")
+      description = "Takes a base backup of every shard now, and waits until it is restorable.")
   void takeBackup(@Mixin ClusterOption cluster, @Mixin JsonOption output)
       throws IOException, InterruptedException {
     try (ClusterConnection connection = cluster.openConnection()) {
@@ -88,18 +98,17 @@ public final class RepositoryCommands {
 
   private static void printStatus(RepositoryStatus status) {
     System.out.printf(
-        "Repository %s, with a retention of %s%n",
+        "Repository %s, with a retention of %s and a base backup every %s%n",
         status.location(),
-        Duration.ofSeconds(status.retentionSeconds())
-            .toString()
-            .substring(2)
-            .toLowerCase(Locale.ROOT));
+        formatSeconds(status.retentionSeconds()),
+        formatSeconds(status.backupIntervalSeconds()));
     for (RepositoryStatus.Window window : status.restorable()) {
       System.out.printf(
           "restorable  %s to %s, %d points%n", window.from(), window.to(), window.pointCount());
     }
     if (status.restorable().isEmpty()) {
-      System.out.println("No time is restorable.");
+      System.out.println(
+          "No time is restorable until every shard has a base backup and the WAL after it.");
     }
     for (RepositoryStatus.Gap gap : status.gaps()) {
       System.out.printf("gap         %s to %s: %s%n", gap.from(), gap.to(), gap.reason());
@@ -110,5 +119,9 @@ public final class RepositoryCommands {
           shard.shardId(), shard.backupCount(), shard.backupBytes(), shard.lastBackupTime());
     }
     status.problems().forEach(problem -> System.out.println("problem     " + problem));
+  }
+
+  private static String formatSeconds(long seconds) {
+    return Duration.ofSeconds(seconds).toString().substring(2).toLowerCase(Locale.ROOT);
   }
 }

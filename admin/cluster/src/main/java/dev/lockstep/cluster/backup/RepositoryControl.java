@@ -31,11 +31,11 @@ public record RepositoryControl(ClusterConnection cluster) {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** Creates the repository, and starts archiving once every node has shown that it can read it. */
-  public void initializeRepository(String location, Duration retention)
+  public void initializeRepository(String location, Repository.Policy policy)
       throws IOException, InterruptedException {
     BackupWriter.checkSupervised(cluster);
     var _ = cluster.metadata().refreshMembership();
-    Repository.initialize(location, cluster.config().clusterId(), retention);
+    Repository.initialize(location, cluster.config().clusterId(), policy);
     List<NodeConfig> nodes =
         Stream.of(NodeRole.METADATA, NodeRole.SHARD)
             .flatMap(role -> cluster.config().getNodes(role).stream())
@@ -57,7 +57,7 @@ public record RepositoryControl(ClusterConnection cluster) {
     cluster.metadata().execute(new RepositoryCommand.SetRepository(location));
   }
 
-  /** Takes a base backup of every shard, waits for a point after it, and applies the retention. */
+  /** Takes a base backup of every shard, and waits for a point after it. */
   public RepositoryStatus takeBackup(Consumer<String> progress)
       throws IOException, InterruptedException {
     String location = readLocation();
@@ -79,7 +79,6 @@ public record RepositoryControl(ClusterConnection cluster) {
           "the base backups are stored, but no later point is restorable after %d s: %s"
               .formatted(POINT_TIMEOUT.toSeconds(), String.join("; ", readProblems())));
     }
-    new RestorePoints(repository).expireBefore(Instant.now().minus(repository.getRetention()));
     return readStatus();
   }
 

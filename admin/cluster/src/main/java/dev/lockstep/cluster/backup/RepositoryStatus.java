@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record RepositoryStatus(
     String location,
     long retentionSeconds,
+    long backupIntervalSeconds,
     List<Window> restorable,
     List<Gap> gaps,
     List<Shard> shards,
@@ -63,7 +64,13 @@ public record RepositoryStatus(
     List<Shard> shards =
         windows.isEmpty() ? List.of() : listShards(repository, windows.getLast().endMillis());
     return new RepositoryStatus(
-        location, repository.getRetention().toSeconds(), restorable, gaps, shards, problems);
+        location,
+        repository.getPolicy().retention().toSeconds(),
+        repository.getPolicy().backupInterval().toSeconds(),
+        restorable,
+        gaps,
+        shards,
+        problems);
   }
 
   private static List<Shard> listShards(Repository repository, long pointMillis)

@@ -8,9 +8,10 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.UUID;
 
 /**
  * The physical backups, WAL and restore points of one cluster. Every object is immutable, and each
@@ -23,43 +24,65 @@ public final class Repository {
   private static final String METADATA = "metadata";
   private static final String JSON = ".json";
 
-  private record Descriptor(int formatVersion, String clusterId, long retentionMillis) {}
+  /** The clocks of two leaders differ by less than the time of this many points. */
+  private static final int MAX_INTERLEAVED_POINTS = 60;
 
-  private final DirectoryStore store;
+  /**
+   * @param retention how far back times stay restorable
+   * @param backupInterval the age of a shard's last base backup at which it takes the next
+   */
+  public record Policy(Duration retention, Duration backupInterval) {}
+
+  private record Descriptor(
+      int formatVersion, String clusterId, long retentionMillis, long backupIntervalMillis) {}
+
+  private final ObjectStore store;
   private final Descriptor descriptor;
 
-  private Repository(DirectoryStore store, Descriptor descriptor) {
+  private Repository(ObjectStore store, Descriptor descriptor) {
     this.store = store;
     this.descriptor = descriptor;
   }
 
   /** Returns the form of an operator's {@code location} that is the same in every process. */
   public static String normalizeLocation(String location) {
-    if (location.contains("://")) {
-      throw new IllegalArgumentException("the location must be a directory, but is " + location);
+    if (S3Location.isUrl(location)) {
+      var _ = S3Location.parse(location);
+      return location;
     }
     return Path.of(location).toAbsolutePath().normalize().toString();
   }
 
-  public static boolean isRepository(String location) {
-    return createStore(location).hasObject(DESCRIPTOR);
+  /** Returns false if {@code location} can be the directory of a logical backup. */
+  public static boolean isRepository(String location) throws IOException {
+    return S3Location.isUrl(location) || hasDescriptor(ObjectStore.forLocation(location));
   }
 
-  /** Creates a repository, or sets the retention of one that belongs to {@code clusterId}. */
-  public static void initialize(String location, String clusterId, Duration retention)
+  private static boolean hasDescriptor(ObjectStore store) throws IOException {
+    return store.findJson(DESCRIPTOR, Descriptor.class).isPresent();
+  }
+
+  /** Creates a repository, or sets the policy of one that belongs to {@code clusterId}. */
+  public static void initialize(String location, String clusterId, Policy policy)
       throws IOException, InterruptedException {
-    DirectoryStore store = createStore(location);
-    if (isRepository(location)) {
+    ObjectStore store = ObjectStore.forLocation(location);
+    if (hasDescriptor(store)) {
       var _ = openOwned(location, clusterId);
-    } else {
-      store.createRoot();
+    } else if (!store.storage().createEmptyRoot()) {
+      throw new IOException(location + " is neither empty nor a repository");
     }
-    store.writeJson(DESCRIPTOR, new Descriptor(FORMAT_VERSION, clusterId, retention.toMillis()));
+    store.writeJson(
+        DESCRIPTOR,
+        new Descriptor(
+            FORMAT_VERSION,
+            clusterId,
+            policy.retention().toMillis(),
+            policy.backupInterval().toMillis()));
   }
 
   /** Opens the repository of any cluster, for reading. */
   public static Repository open(String location) throws IOException {
-    DirectoryStore store = createStore(location);
+    ObjectStore store = ObjectStore.forLocation(location);
     Descriptor descriptor = store.readJson(DESCRIPTOR, Descriptor.class);
     if (descriptor.formatVersion() != FORMAT_VERSION) {
       throw new IOException(
@@ -98,16 +121,14 @@ public final class Repository {
     return message == null || failure instanceof FileSystemException ? failure.toString() : message;
   }
 
-  private static DirectoryStore createStore(String location) {
-    return new DirectoryStore(Path.of(location));
-  }
-
   public String getClusterId() {
     return descriptor.clusterId();
   }
 
-  public Duration getRetention() {
-    return Duration.ofMillis(descriptor.retentionMillis());
+  public Policy getPolicy() {
+    return new Policy(
+        Duration.ofMillis(descriptor.retentionMillis()),
+        Duration.ofMillis(descriptor.backupIntervalMillis()));
   }
 
   public ShardArchive getShard(int shardId) {
@@ -117,7 +138,7 @@ public final class Repository {
   /** Returns the id of the stored {@code snapshot}, which starts with {@code timeMillis}. */
   public String writeMetadata(long timeMillis, MetadataSnapshot snapshot)
       throws IOException, InterruptedException {
-    String metadataId = formatTime(timeMillis) + "-" + UUID.randomUUID();
+    String metadataId = ObjectStore.createId(timeMillis);
     store.writeJson(METADATA + "/" + metadataId + JSON, snapshot);
     return metadataId;
   }
@@ -136,9 +157,9 @@ public final class Repository {
 
   /** Returns the times of all recorded points, restorable or not, in ascending order. */
   public List<Long> listPointTimes() throws IOException {
-    return store.listNames(POINTS).stream()
-        .map(name -> Long.parseLong(name.replace(JSON, "")))
-        .toList();
+    List<Long> times = new ArrayList<>();
+    store.visitNames(POINTS, "", name -> times.add(Long.parseLong(name.replace(JSON, ""))));
+    return times;
   }
 
   /** Reads every object that a restore of {@code point} requires. */
@@ -149,30 +170,29 @@ public final class Repository {
         shard -> getShard(shard.getKey()).verifyChecksums(shard.getValue()));
   }
 
-  /** Deletes the points before {@code oldest}, and the metadata that only they use. */
-  void deletePointsBefore(RestorePoint oldest) throws IOException {
-    String oldestMetadataId = oldest.metadataId();
-    for (long timeMillis : listPointTimes()) {
-      if (timeMillis < oldest.timeMillis()) {
-        store.deleteObject(formatPointKey(timeMillis));
-      } else {
-        // The clock of a later leader can be behind.
-        oldestMetadataId =
-            Collections.min(List.of(oldestMetadataId, readPoint(timeMillis).metadataId()));
-      }
+  /**
+   * Deletes the points before {@code oldest}, and the metadata that only they use.
+   *
+   * @param laterTimes those of the points after {@code oldest}, in ascending order
+   */
+  void deletePointsBefore(RestorePoint oldest, List<Long> laterTimes) throws IOException {
+    String oldestName = ObjectStore.formatTime(oldest.timeMillis());
+    store.deleteObjectsWhile(POINTS, name -> name.compareTo(oldestName) < 0);
+    List<String> metadataIds = new ArrayList<>(List.of(oldest.metadataId()));
+    // The points of a leader whose clock is behind precede some of its predecessor's.
+    for (long timeMillis : laterTimes.stream().limit(MAX_INTERLEAVED_POINTS).toList()) {
+      metadataIds.add(readPoint(timeMillis).metadataId());
     }
-    for (String name : store.listNames(METADATA)) {
-      if (name.compareTo(oldestMetadataId) < 0) {
-        store.deleteObject(METADATA + "/" + name);
-      }
-    }
+    String oldestMetadataId = Collections.min(metadataIds);
+    store.deleteObjectsWhile(METADATA, name -> name.compareTo(oldestMetadataId) < 0);
+  }
+
+  /** Deletes the remains of the writes that killed nodes started before {@code time}. */
+  public void deleteUnfinishedWrites(Instant time) throws IOException {
+    store.storage().deleteUnfinishedWrites(time);
   }
 
   private static String formatPointKey(long timeMillis) {
-    return POINTS + "/" + formatTime(timeMillis) + JSON;
-  }
-
-  private static String formatTime(long timeMillis) {
-    return "%015d".formatted(timeMillis);
+    return POINTS + "/" + ObjectStore.formatTime(timeMillis) + JSON;
   }
 }

@@ -23,7 +23,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.sql.SQLException;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +118,7 @@ final class ReplicaArchive {
     var _ = getCaughtUpTerm();
     ShardArchive archive =
         Repository.openOwned(location, context.cluster().clusterId()).getShard(shardId);
-    String backupId = UUID.randomUUID().toString();
+    String backupId = ShardArchive.createBackupId();
     AtomicLong startLsn = new AtomicLong();
     // The term that is read afterwards applies only if no rewind or clone has replaced the data.
     try (AdminSession backupSession = new AdminSession(server, WalArchiver.QUERY_TIMEOUT);
@@ -157,7 +156,7 @@ final class ReplicaArchive {
     WalPosition position = request.position();
     ShardArchive archive = Repository.open(request.location()).getShard(shardId);
     BaseBackup backup = archive.selectBackup(position);
-    WalCoverage coverage = archive.readCoverage(position.term());
+    WalCoverage coverage = archive.readCoverage(position.term(), backup.wal().startLsn());
     RestoreStaging staging = server.getRestoreStaging();
     try (InputStream data = archive.openBackupData(backup.backupId())) {
       staging.extractBackup(data);

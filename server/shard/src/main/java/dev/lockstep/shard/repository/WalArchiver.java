@@ -173,9 +173,10 @@ final class WalArchiver {
     Optional<WalRange> last = Optional.ofNullable(archived);
     if (last.isEmpty()) {
       archive.writeTimeline(timeline);
-      last = archive.readCoverage(term).findLastInterval();
-      if (!archive.readCoverage(term).getTimeline().equals(timeline)
-          || (last.isPresent() && !hasArchivedTail(archive, last.get().endLsn(), wal))) {
+      WalCoverage coverage = archive.readCoverage(term, 0);
+      last = coverage.findLastInterval();
+      if (!coverage.getTimeline().equals(timeline)
+          || (last.isPresent() && !hasArchivedTail(archive, coverage, last.get().endLsn(), wal))) {
         throw new IOException(
             "the repository has WAL that this shard lacks, as after a rollback of the whole"
                 + " cluster; run repository init with a new location");
@@ -199,12 +200,11 @@ final class WalArchiver {
   }
 
   /** Compares the last archived bytes with the server's, unless it has removed them. */
-  private boolean hasArchivedTail(ShardArchive archive, long endLsn, ServerWal wal)
-      throws IOException {
+  private boolean hasArchivedTail(
+      ShardArchive archive, WalCoverage coverage, long endLsn, ServerWal wal) throws IOException {
     if (endLsn > wal.flushedLsn()) {
       return false;
     }
-    WalCoverage coverage = archive.readCoverage(term);
     WalRange chunk = coverage.listChunks(endLsn - 1, endLsn).getFirst();
     long startLsn = Math.max(chunk.startLsn(), endLsn - COMPARED_BYTES);
     ByteArrayOutputStream local = new ByteArrayOutputStream();

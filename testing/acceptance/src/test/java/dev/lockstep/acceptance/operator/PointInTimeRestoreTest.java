@@ -98,18 +98,7 @@ class PointInTimeRestoreTest {
       assertThat(target.runCli(2, "repository", "init", repository.toString()).stderr())
           .contains("belongs to cluster");
 
-      Path second = directory.resolve("second");
-      target.runCli(0, "repository", "init", second.toString(), "--retention=1ms");
-      Instant expiredTime = waitForPoint(second);
-      assertThat(target.runCli(0, "repository", "backup", "--json").parseJson().get("shards"))
-          .hasSize(2)
-          .allMatch(shard -> shard.get("backup_count").asInt() == 1);
-      target.runCli(0, "restore", "--dry-run", second.toString());
-      assertThat(
-              target
-                  .runCli(2, "restore", "--dry-run", second.toString(), "--to-time=" + expiredTime)
-                  .stderr())
-          .contains("no restorable point at or before");
+      checkRetentionInS3(target);
     }
   }
 
@@ -167,6 +156,32 @@ class PointInTimeRestoreTest {
     }
   }
 
+  private static void checkRetentionInS3(OperatorFixture source) throws Exception {
+    try (SeaweedServer server = new SeaweedServer(directory.resolve("s3"))) {
+      String location = server.formatLocation("second");
+      source.runCli(0, "repository", "init", location);
+      var status = source.runCli(0, "repository", "backup", "--json").parseJson();
+      assertThat(status.get("problems")).isEmpty();
+      String expiredTime = status.get("restorable").get(0).get("from").asText();
+      Instant startTime = Instant.now();
+
+      source.runCli(0, "repository", "init", location, "--retention=1ms", "--backup-interval=1s");
+      POLLING.until(
+          () -> Repository.open(location).getShard(1).listBackups(),
+          backups ->
+              backups.stream()
+                  .allMatch(backup -> backup.endTimeMillis() > startTime.toEpochMilli()));
+      assertThat(
+              source
+                  .runCli(2, "restore", "--dry-run", location, "--to-time=" + expiredTime)
+                  .stderr())
+          .contains("no restorable point at or before");
+      source.runCli(0, "repository", "init", location);
+      waitForPoint(location);
+      source.runCli(0, "restore", "--dry-run", location);
+    }
+  }
+
   /** Replaces the primary of shard 1 and the metadata leader, which records the points. */
   private static void failOver(OperatorFixture source) throws Exception {
     TestCluster cluster = source.cluster();
@@ -207,7 +222,7 @@ class PointInTimeRestoreTest {
   }
 
   /** Returns the time of a restorable point that follows this call. */
-  private static Instant waitForPoint(Path location) throws Exception {
+  private static Instant waitForPoint(Object location) throws Exception {
     Instant startTime = Instant.now();
     Repository opened = Repository.open(location.toString());
     POLLING.until(() -> new RestorePoints(opened).hasRestorablePointAfter(startTime));
