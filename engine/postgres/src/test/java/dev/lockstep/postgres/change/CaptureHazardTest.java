@@ -425,12 +425,14 @@ class CaptureHazardTest {
     table.swapAndCompare(resumed);
   }
 
-  @Test
-  void copyOfFormatVersion2Resumes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void copyOfAnEarlierFormatResumes(int version) throws Exception {
     table.startThrottledChange(DDL, 500).close();
     table.executeIn(
         table.getLayout().workNamespace(),
-        "ALTER TABLE partitions DROP build_mode; UPDATE change SET format_version = 2");
+        "ALTER TABLE partitions DROP start_block, DROP incarnation%s; UPDATE change SET format_version = %d"
+            .formatted(version == 2 ? ", DROP build_mode" : "", version));
     table.commitAndCompare(table.reopenChange());
   }
 

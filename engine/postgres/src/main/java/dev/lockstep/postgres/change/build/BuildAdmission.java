@@ -27,7 +27,7 @@ final class BuildAdmission {
   private final BuildContext context;
   private final UpdateRate updateRate;
   private final Map<String, Long> lowerBounds;
-  private final Collection<PartitionBuild> runningBuilds;
+  private final Collection<LocalBuild> runningBuilds;
   private final Map<Long, PartitionSize> sizes = new HashMap<>();
   private final Map<Long, Long> recentWriteCounts = new HashMap<>();
   private long lastSizeSampleNanos;
@@ -41,7 +41,7 @@ final class BuildAdmission {
       BuildContext context,
       UpdateRate updateRate,
       List<Partition> catalogPartitions,
-      Collection<PartitionBuild> runningBuilds) {
+      Collection<LocalBuild> runningBuilds) {
     this.lowerBounds =
         catalogPartitions.stream()
             .collect(Collectors.toMap(Partition::name, Partition::lowerBound));
@@ -77,9 +77,9 @@ final class BuildAdmission {
   }
 
   /** Orders interrupted builds first, and then the least written partitions. */
-  Comparator<PartitionBuild> getStartOrder() {
+  Comparator<LocalBuild> getStartOrder() {
     return Comparator.comparing(
-            (PartitionBuild build) -> build.getState().phase() == PartitionPhase.PENDING)
+            (LocalBuild build) -> build.getState().phase() == PartitionPhase.PENDING)
         .thenComparingLong(build -> recentWriteCounts.getOrDefault(build.getTables().oid(), 0L))
         .thenComparingLong(
             build -> lowerBounds.getOrDefault(build.getTables().name(), Long.MAX_VALUE))
@@ -90,7 +90,7 @@ final class BuildAdmission {
    * Small partitions run one at a time, because a new backend costs more than one of them does. Any
    * other partition starts when copy streams are free, unless the index builds are too far behind.
    */
-  boolean canStart(PartitionBuild build) {
+  boolean canStart(LocalBuild build) {
     if (isSmall(build)) {
       return runningBuilds.stream().noneMatch(this::isSmall);
     }
@@ -101,8 +101,8 @@ final class BuildAdmission {
         && runningBuilds.size() <= streamCount + 2;
   }
 
-  boolean isSmall(PartitionBuild build) {
-    return getSize(build.getTables()).totalBytes() <= PartitionBuild.SMALL_PARTITION_BYTES;
+  boolean isSmall(LocalBuild build) {
+    return getSize(build.getTables()).totalBytes() <= LocalBuild.SMALL_PARTITION_BYTES;
   }
 
   PartitionSize getSize(PartitionTables partition) {

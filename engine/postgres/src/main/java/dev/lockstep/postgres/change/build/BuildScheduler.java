@@ -42,14 +42,14 @@ public final class BuildScheduler {
   private final UpdateRate updateRate;
   private final ReplayScheduler replay;
   private final FinalMaintenance finalMaintenance;
-  private final Map<String, PartitionBuild> builds = new ConcurrentHashMap<>();
-  private final Set<PartitionBuild> rejectedBuilds = ConcurrentHashMap.newKeySet();
+  private final Map<String, LocalBuild> builds = new ConcurrentHashMap<>();
+  private final Set<LocalBuild> rejectedBuilds = ConcurrentHashMap.newKeySet();
   private final Semaphore phaseChanges = new Semaphore(0);
   private final ReentrantLock roundLock = new ReentrantLock(true);
   private volatile boolean loaded;
 
   // Guarded by roundLock.
-  private final Map<PartitionBuild, Thread> threads = new HashMap<>();
+  private final Map<LocalBuild, Thread> threads = new HashMap<>();
   private final BuildAdmission admission;
   private boolean partitionsChanged = true;
   private boolean initialized;
@@ -79,7 +79,7 @@ public final class BuildScheduler {
   }
 
   List<PartitionTables> listPartitions() {
-    return builds.values().stream().map(PartitionBuild::getTables).toList();
+    return builds.values().stream().map(LocalBuild::getTables).toList();
   }
 
   public boolean isReady() {
@@ -87,7 +87,7 @@ public final class BuildScheduler {
   }
 
   private boolean arePartitionsReady() {
-    return loaded && builds.values().stream().allMatch(PartitionBuild::isReady);
+    return loaded && builds.values().stream().allMatch(LocalBuild::isReady);
   }
 
   /** Describes the invalid rows or the replay backlog that keep Prepare from succeeding. */
@@ -95,7 +95,7 @@ public final class BuildScheduler {
     return suspended.findWait().or(() -> replay.findBacklogWait(isReady()));
   }
 
-  /** See {@link PartitionBuild#findUpdateConflict}. */
+  /** See {@link LocalBuild#findUpdateConflict}. */
   public Optional<String> findUpdateConflict() {
     return builds.values().stream().flatMap(build -> build.findUpdateConflict().stream()).findAny();
   }
@@ -174,7 +174,7 @@ public final class BuildScheduler {
       initializeBuilds();
       initialized = true;
     }
-    if (threads.keySet().removeIf(PartitionBuild::isReady)) {
+    if (threads.keySet().removeIf(LocalBuild::isReady)) {
       replay.recordFinishedBuild();
     }
     threads.keySet().removeIf(rejectedBuilds::remove);
@@ -196,7 +196,7 @@ public final class BuildScheduler {
     EmptyPartitions.capturePartitions(context);
     context.throttle().sampleLoad();
     boolean predecessorsStarted = true;
-    for (PartitionBuild build : listWaitingBuilds()) {
+    for (LocalBuild build : listWaitingBuilds()) {
       if (!admission.isSmall(build)) {
         build.detachEarly();
       }
@@ -219,7 +219,7 @@ public final class BuildScheduler {
       builds.computeIfAbsent(
           checkpoint.tables().name(),
           _ ->
-              new PartitionBuild(
+              new LocalBuild(
                   context,
                   checkpoint,
                   admission.getSize(checkpoint.tables()).rowCount(),
@@ -233,7 +233,7 @@ public final class BuildScheduler {
     if (admission.isSampleDue() && !isReady()) {
       admission.sampleSizes();
     }
-    for (PartitionBuild build : listWaitingBuilds()) {
+    for (LocalBuild build : listWaitingBuilds()) {
       if (!tryStartBuild(build)) {
         return;
       }
@@ -241,7 +241,7 @@ public final class BuildScheduler {
   }
 
   /** Returns the builds that are not running, in the order in which they should start. */
-  private List<PartitionBuild> listWaitingBuilds() {
+  private List<LocalBuild> listWaitingBuilds() {
     return builds.values().stream()
         .filter(build -> !build.isReady() && !threads.containsKey(build))
         .filter(build -> !suspended.isSuspended(build.getTables().name()))
@@ -249,7 +249,7 @@ public final class BuildScheduler {
         .toList();
   }
 
-  private boolean tryStartBuild(PartitionBuild build) {
+  private boolean tryStartBuild(LocalBuild build) {
     if (!admission.canStart(build)) {
       return false;
     }
@@ -263,7 +263,7 @@ public final class BuildScheduler {
   }
 
   /** The capture starts only if {@code requiredBytes} fit, because its log grows during a wait. */
-  private void runBuild(PartitionBuild build, long requiredBytes) {
+  private void runBuild(LocalBuild build, long requiredBytes) {
     failures.runWithRetries(
         () -> {
           if (build.getState().phase() == PartitionPhase.PENDING) {
@@ -286,7 +286,7 @@ public final class BuildScheduler {
     phaseChanges.release();
   }
 
-  private void stopBuilds(List<PartitionBuild> stopped) {
+  private void stopBuilds(List<LocalBuild> stopped) {
     ParallelTasks.stopThreads(stopped.stream().map(threads::remove).toList());
     stopped.forEach(rejectedBuilds::remove);
   }

@@ -51,7 +51,7 @@ final class LocalReplay implements BlockVerifier.Replay {
   private boolean tryReplayAll(Connection connection, BlockVerifier.SnapshotReader reader)
       throws SQLException, InterruptedException {
     ShadowGuard.lockPartition(connection, partition);
-    if (replayer.measureWeight(connection) > PartitionBuild.MAX_VERIFICATION_WEIGHT) {
+    if (replayer.measureWeight(connection) > LocalBuild.MAX_VERIFICATION_WEIGHT) {
       return false;
     }
     replayer.replayAll(connection);

@@ -1,422 +1,153 @@
 package dev.lockstep.postgres.change.build;
 
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.build.BuildCheckpoint;
+import dev.lockstep.core.build.BuildObservation;
+import dev.lockstep.core.build.BuildObservation.Rejection;
+import dev.lockstep.core.build.BuildOperation;
+import dev.lockstep.core.build.BuildPlanner;
 import dev.lockstep.core.model.PartitionPhase;
-import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
-import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import dev.lockstep.postgres.change.LockPolicy;
-import dev.lockstep.postgres.change.VerbatimSql;
-import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
-import dev.lockstep.postgres.change.build.context.BuildContext;
-import dev.lockstep.postgres.change.build.context.RejectedRowLocator;
-import dev.lockstep.postgres.change.build.context.UpdateRate;
-import dev.lockstep.postgres.change.build.copy.ChunkCopier;
-import dev.lockstep.postgres.change.build.copy.CopyRewind;
-import dev.lockstep.postgres.change.build.copy.FrozenCopier;
-import dev.lockstep.postgres.change.build.copy.ShadowIndexes;
-import dev.lockstep.postgres.change.build.copy.ShadowMaintenance;
-import dev.lockstep.postgres.change.build.replay.LogReplayer;
-import dev.lockstep.postgres.change.build.replay.StaleRowRemoval;
-import dev.lockstep.postgres.change.build.verify.PartitionVerifier;
-import dev.lockstep.postgres.change.capture.CaptureTriggers;
-import dev.lockstep.postgres.change.capture.ShadowGuard;
-import dev.lockstep.postgres.change.checkpoint.Checkpoints;
-import dev.lockstep.postgres.change.checkpoint.Checkpoints.BuildMode;
-import dev.lockstep.postgres.change.checkpoint.Checkpoints.PartitionCheckpoint;
-import dev.lockstep.postgres.change.checkpoint.PartitionTables;
-import java.sql.Connection;
+import dev.lockstep.postgres.change.SqlFailures;
 import java.sql.SQLException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Takes one partition from its checkpoint to READY: capture, copy, index, catch up, verify. A small
- * partition is copied and verified in one transaction, with its indexes in place.
- *
- * <p>Each step starts from the stored checkpoint, so resuming is the normal path. One thread at a
- * time builds; any thread may read the state.
+ * Runs the operations that {@link BuildPlanner} selects for one partition. A subclass implements
+ * each {@link BuildOperation} for its kind of source. One thread at a time builds, and an interrupt
+ * stops it at any point; any thread may read the state.
  */
-final class PartitionBuild {
-  /**
-   * Below this size, maintaining indexes row by row is cheaper than dropping and rebuilding them.
-   */
-  static final long SMALL_PARTITION_BYTES = 1 << 20;
+public abstract class PartitionBuild {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionBuild.class);
 
-  private static final Duration MAX_SMALL_COPY_DELAY = Duration.ofSeconds(2);
-  private static final long SAMPLE_BLOCK_COUNT = 256;
+  protected final AtomicLong copiedRowCount = new AtomicLong();
+  protected volatile long totalRowCount;
 
-  /** The largest backlog that the verification's transaction replays. */
-  static final long MAX_VERIFICATION_WEIGHT = 25_000;
-
-  private final BuildContext context;
-  private final PartitionTables partition;
-  private final LogReplayer replayer;
-  private final UpdateRate updateRate;
-  private final AtomicLong copiedRowCount = new AtomicLong();
+  private final String table;
   private volatile PartitionPhase phase;
-  private volatile long totalRowCount;
+  private @Nullable BuildOperation previous;
 
-  /** True before {@code phase} is READY, while the backlog of the verification is replayed. */
-  private volatile boolean verified;
-
-  private volatile boolean incremental;
-
-  /** The copy of a small partition commits its READY checkpoint before the vacuum. */
-  private boolean requiresVacuum;
-
-  /** Only the first attempt streams, so that repeated crashes cannot prevent progress. */
-  private boolean mayStream;
-
-  private boolean frozen;
-  private boolean rejected;
-  private boolean followsCorrection;
-
-  PartitionBuild(
-      BuildContext context,
-      PartitionCheckpoint checkpoint,
-      long estimatedRowCount,
-      UpdateRate updateRate) {
-    this.updateRate = updateRate;
-    this.context = context;
-    this.partition = checkpoint.tables();
-    this.replayer = new LogReplayer(context, partition, () -> verified || isReady());
-    this.phase = checkpoint.phase();
-    this.mayStream = checkpoint.phase() == PartitionPhase.PENDING;
-    this.totalRowCount =
-        checkpoint.phase() == PartitionPhase.PENDING ? estimatedRowCount : checkpoint.rowCount();
+  /** {@code table} is the quoted, qualified name of the copy. */
+  protected PartitionBuild(String table, PartitionPhase phase) {
+    this.table = table;
+    this.phase = phase;
   }
 
-  PartitionTables getTables() {
-    return partition;
+  public final PartitionPhase getPhase() {
+    return phase;
   }
 
-  LogReplayer getReplayer() {
-    return replayer;
+  public final boolean isCopied() {
+    return phase.compareTo(PartitionPhase.COPYING) > 0;
   }
 
-  boolean isReady() {
-    return phase == PartitionPhase.READY;
-  }
-
-  PartitionState getState() {
-
+  public final PartitionState getState() {
     long total = totalRowCount;
     return new PartitionState(
         phase, isCopied() ? total : Math.min(total, copiedRowCount.get()), total);
   }
 
-  /** Describes a phase in which this build is slow or slows clients, because of their updates. */
-  Optional<String> findUpdateConflict() {
-    if (incremental && phase == PartitionPhase.COPYING) {
-      return Optional.of(
-          "the copy of %s into its indexes, which spares frequent updates a long snapshot"
-              .formatted(partition.name()));
-    }
-    return phase == PartitionPhase.INDEXING
-            && !incremental
-            && totalRowCount >= IncrementalBuild.MIN_ROW_COUNT
-            && updateRate.wasHigh()
-        ? Optional.of(
-            "the index builds of %s, whose snapshots slow the updates of hot rows"
-                .formatted(partition.name()))
-        : Optional.empty();
-  }
-
-  boolean isCopied() {
-    return phase.compareTo(PartitionPhase.COPYING) > 0;
-  }
-
-  /**
-   * Detaches the shadow partition ahead of its copy. Later, DETACH would wait for other partitions'
-   * transactions.
-   */
-  void detachEarly() throws SQLException, InterruptedException {
-    PartitionCheckpoint checkpoint = readCheckpoint();
-    if (checkpoint.phase() == PartitionPhase.PENDING && checkpoint.attachStatements().isEmpty()) {
-      new ShadowIndexes(context, partition).detachPartition(PartitionPhase.PENDING);
+  /** Reports {@code newPhase}, which can differ from the checkpoint's. */
+  protected final void setPhase(PartitionPhase newPhase) {
+    if (phase != newPhase) {
+      phase = newPhase;
+      LOG.info("{} is {}", table, newPhase);
     }
   }
 
-  /** Makes the next attempt discard the copies of rows that have been corrected by then. */
-  void recordRejection() {
-    rejected = true;
-  }
-
-  private PartitionCheckpoint readCheckpoint() throws SQLException, InterruptedException {
-    return context
-        .connections()
-        .callWithConnection(
-            connection ->
-                context.checkpoints().findPartition(connection, partition.name()).orElseThrow());
-  }
-
   /**
-   * Runs the remaining steps, and {@code phaseListener} before each. After an exception it may be
+   * Runs the remaining operations, and {@code listener} before each. After an exception it may be
    * called again.
+   *
+   * @param incarnation that of the source; an operation must fail if it has changed
    */
-  void buildPartition(Runnable phaseListener) throws SQLException, InterruptedException {
-    if (rejected) {
-      new CopyRewind(context, readCheckpoint()).rewindCopy();
-      frozen = false;
-      rejected = false;
-      followsCorrection = true;
-    }
-    while (!isReady()) {
-      PartitionCheckpoint checkpoint = readCheckpoint();
-      if (checkpoint.phase() != PartitionPhase.PENDING) {
-        totalRowCount = checkpoint.rowCount();
+  protected final void runOperations(String incarnation, Rejection rejection, Runnable listener)
+      throws SQLException, InterruptedException {
+    Rejection pending = rejection;
+    do {
+      BuildCheckpoint checkpoint = readCheckpoint();
+      BuildOperation operation = planOperation(checkpoint, incarnation, pending);
+      previous = operation;
+      pending = Rejection.NONE;
+      if (operation != BuildOperation.FOLLOW_SOURCE) {
+        setPhase(
+            operation == BuildOperation.VERIFY_COPY
+                ? PartitionPhase.CATCHING_UP
+                : checkpoint.phase());
       }
-      if (checkpoint.phase() == PartitionPhase.READY && requiresVacuum) {
-        new ShadowMaintenance(context).vacuumPartition(partition);
+      listener.run();
+      try {
+        runOperation(operation, checkpoint);
+      } catch (SQLException failure) {
+        throw handleFailure(checkpoint, failure);
       }
-      phase = checkpoint.phase();
-      phaseListener.run();
-      switch (checkpoint.phase()) {
-        case PENDING -> startCapture();
-        case COPYING -> copyRows(checkpoint);
-        case INDEXING -> new ShadowIndexes(context, partition).buildAndAttach(checkpoint, frozen);
-        case CATCHING_UP, VERIFYING -> catchUpAndVerify(checkpoint);
-        case READY -> {}
+    } while (previous != BuildOperation.FOLLOW_SOURCE);
+  }
+
+  private BuildOperation planOperation(
+      BuildCheckpoint checkpoint, String incarnation, Rejection rejection) {
+    return BuildPlanner.planOperation(
+        checkpoint, new BuildObservation(incarnation, previous, rejection));
+  }
+
+  private void runOperation(BuildOperation operation, BuildCheckpoint checkpoint)
+      throws SQLException, InterruptedException {
+    switch (operation) {
+      case START_CAPTURE -> startCapture();
+      case STREAM_BLOCKS -> streamBlocks(checkpoint);
+      case COPY_CHUNKS -> copyChunks(checkpoint);
+      case BUILD_INDEXES -> buildIndexes();
+      case VERIFY_COPY -> verifyCopy();
+      case FOLLOW_SOURCE -> followSource();
+      case DISCARD_COPY -> discardCopy();
+      case FAIL -> throw new IllegalStateException("the build of " + table + " has no failure");
+    }
+  }
+
+  /** Returns the exception to throw, which is transient unless the build has failed. */
+  private SQLException handleFailure(BuildCheckpoint checkpoint, SQLException failure)
+      throws SQLException, InterruptedException {
+    if (SqlFailures.isTransient(failure)) {
+      return failure;
+    }
+    if (!isSourceUnavailable(failure)) {
+      if (planOperation(checkpoint, readIncarnation(), Rejection.UNRESOLVED)
+          == BuildOperation.FAIL) {
+        return failure;
       }
+      discardCopy();
     }
+    // A retry logs its message, which must not contain row values.
+    return new SQLException(
+        "SQLSTATE %s in the build of %s".formatted(failure.getSQLState(), table),
+        SqlState.SERIALIZATION_FAILURE,
+        failure);
   }
 
-  /**
-   * The lock waits for open writers, so every row is either in the counted blocks or in the log.
-   */
-  private void startCapture() throws SQLException, InterruptedException {
-    context.throttle().awaitRowBudget(0);
-    double rowsPerBlock = context.connections().callWithConnection(this::sampleRowsPerBlock);
-    CaptureTriggers triggers = context.connections().callWithConnection(context::getTriggers);
-    // A direct client's job can write to the partition, and then run DDL on it.
-    boolean upgradesLock = !context.layout().sharesNamespace();
-    context
-        .locks()
-        .runTransaction(
-            new LockedTransaction(
-                partition.getLiveTable(),
-                "SHARE ROW EXCLUSIVE",
-                Durability.ASYNCHRONOUS,
-                connection -> {
-                  context
-                      .checkpoints()
-                      .advancePhase(
-                          connection, partition, PartitionPhase.PENDING, PartitionPhase.COPYING);
-                  context.checkpoints().lockStage(connection, Set.of(Checkpoints.Stage.BUILDING));
-                },
-                connection -> {
-                  if (upgradesLock) {
-                    triggers.createLog(connection, partition);
-                  }
-                },
-                connection -> {
-                  if (!upgradesLock) {
-                    triggers.createLog(connection, partition);
-                  }
-                  VerbatimSql.executeAll(
-                      connection, CaptureTriggers.buildTriggerStatements(partition));
-                  long blockCount =
-                      PartitionTables.readBlockCount(connection, partition.getLiveTable());
-                  context
-                      .checkpoints()
-                      .recordSize(
-                          connection, partition, blockCount, Math.round(blockCount * rowsPerBlock));
-                },
-                upgradesLock),
-            LockPolicy.WAIT);
-  }
+  /** Returns whether the source can recover from {@code failure}, whose state is not transient. */
+  protected abstract boolean isSourceUnavailable(SQLException failure);
 
-  private void copyRows(PartitionCheckpoint checkpoint) throws SQLException, InterruptedException {
-    if (checkpoint.attachStatements().isEmpty()) {
-      long tableBytes =
-          context
-              .connections()
-              .callWithConnection(
-                  connection ->
-                      Jdbc.queryOne(
-                          connection,
-                          "SELECT pg_table_size(?::regclass)",
-                          row -> row.getLong(1),
-                          partition.getLiveTable()));
-      if (tableBytes <= SMALL_PARTITION_BYTES
-          && checkpoint.rowCount() <= context.throttle().getRowBudget(MAX_SMALL_COPY_DELAY)) {
-        copySmallPartition(checkpoint);
-        return;
-      }
-      new ShadowIndexes(context, partition).detachPartition(PartitionPhase.COPYING);
-    }
-    replayer.openTail();
-    long streamedBlockCount = 0;
-    if (mayStream) {
-      mayStream = false;
-      streamedBlockCount =
-          new FrozenCopier(context, checkpoint, updateRate, copiedRowCount)
-              .streamBlocks(supportsIncrementalBuild(checkpoint));
-      frozen = streamedBlockCount == checkpoint.blockCount();
-    }
-    // A rewound tail leaves the rows to the phase CATCHING_UP, when the indexes exist.
-    if (streamedBlockCount > 0 || !(requiresShortSnapshots(checkpoint) && replayer.rewindTail())) {
-      new ChunkCopier(context, checkpoint, copiedRowCount).copyChunks();
-    }
-    new StaleRowRemoval(context, partition, followsCorrection).removeStaleRows();
-  }
+  protected abstract String readIncarnation() throws SQLException, InterruptedException;
 
-  /** Selects the build mode at its first call, and stores it for all later phases and attempts. */
-  private boolean requiresShortSnapshots(PartitionCheckpoint checkpoint)
-      throws SQLException, InterruptedException {
-    Checkpoints checkpoints = context.checkpoints();
-    Optional<BuildMode> storedMode =
-        context
-            .connections()
-            .callWithConnection(connection -> checkpoints.findBuildMode(connection, partition));
-    if (storedMode.isPresent()) {
-      incremental = storedMode.get() == BuildMode.INCREMENTAL;
-      return incremental;
-    }
-    BuildMode mode =
-        supportsIncrementalBuild(checkpoint) && updateRate.isHigh()
-            ? BuildMode.INCREMENTAL
-            : BuildMode.BULK;
-    context
-        .connections()
-        .runInTransaction(
-            Durability.ASYNCHRONOUS,
-            connection -> checkpoints.recordBuildMode(connection, partition, mode));
-    incremental = mode == BuildMode.INCREMENTAL;
-    return incremental;
-  }
+  protected abstract BuildCheckpoint readCheckpoint() throws SQLException, InterruptedException;
 
-  private boolean supportsIncrementalBuild(PartitionCheckpoint checkpoint)
-      throws SQLException, InterruptedException {
-    return supportsShortSnapshots(checkpoint)
-        && context
-            .connections()
-            .callWithConnection(connection -> IncrementalBuild.fitsInMemory(connection, partition));
-  }
+  protected abstract void startCapture() throws SQLException, InterruptedException;
 
-  private boolean supportsShortSnapshots(PartitionCheckpoint checkpoint)
-      throws SQLException, InterruptedException {
-    return checkpoint.rowCount() >= IncrementalBuild.MIN_ROW_COUNT
-        && context
-            .connections()
-            .callWithConnection(connection -> IncrementalBuild.supportsChange(connection, context));
-  }
+  protected abstract void streamBlocks(BuildCheckpoint checkpoint)
+      throws SQLException, InterruptedException;
 
-  private void copySmallPartition(PartitionCheckpoint checkpoint)
-      throws SQLException, InterruptedException {
-    String rows = "SELECT * FROM " + partition.getLiveTable();
-    List<String> statements =
-        new ArrayList<>(
-            ShadowIndexes.buildLocatorIndex(partition, context.mapping()).stream().toList());
-    statements.add("DELETE FROM " + partition.getLogTable());
-    statements.add(context.mapping().buildInsert(partition.getShadowTable(), rows));
-    statements.add(ShadowMaintenance.buildAnalyzeStatement(partition));
-    context.throttle().awaitRowBudget(checkpoint.rowCount());
-    requiresVacuum = true;
-    try {
-      context
-          .throttle()
-          .runTask(
-              1,
-              _ ->
-                  context
-                      .connections()
-                      .callInSnapshot(
-                          Durability.ASYNCHRONOUS,
-                          connection -> {
-                            ShadowGuard.lockPartition(connection, partition);
-                            context
-                                .checkpoints()
-                                .advancePhase(
-                                    connection,
-                                    partition,
-                                    PartitionPhase.COPYING,
-                                    PartitionPhase.READY);
-                            VerbatimSql.executeAll(connection, statements);
-                            return verifyAndRecord(connection, checkpoint, 1);
-                          }));
-    } catch (SQLException failure) {
-      throw new RejectedRowLocator(context, partition).addRowKey(failure, List.of(), rows);
-    }
-  }
+  protected abstract void copyChunks(BuildCheckpoint checkpoint)
+      throws SQLException, InterruptedException;
 
-  private void catchUpAndVerify(PartitionCheckpoint checkpoint)
-      throws SQLException, InterruptedException {
-    IncrementalBuild build = new IncrementalBuild(context, checkpoint, replayer);
-    if (requiresShortSnapshots(checkpoint) || build.hasUncopiedBlocks()) {
-      phase = PartitionPhase.COPYING;
-      build.copyBlocks(copiedRowCount);
-      phase = PartitionPhase.CATCHING_UP;
-      replayer.catchUp();
-      build.vacuumShadow();
-    }
-    if (incremental || (supportsShortSnapshots(checkpoint) && updateRate.isHigh())) {
-      phase = PartitionPhase.VERIFYING;
-      build.verifyBlocks();
-      return;
-    }
-    verified =
-        context
-            .throttle()
-            .runTask(
-                context.throttle().getMaxWorkerCount(),
-                workerCount -> {
-                  replayer.catchUp();
-                  phase = PartitionPhase.VERIFYING;
-                  return replayAndVerify(checkpoint, workerCount);
-                });
-    replayer.catchUp();
-  }
+  protected abstract void buildIndexes() throws SQLException, InterruptedException;
 
-  /** Returns false, and does nothing, if a bulk write has committed since the last round. */
-  private boolean replayAndVerify(PartitionCheckpoint checkpoint, int workerCount)
-      throws SQLException, InterruptedException {
-    try {
-      return context
-          .connections()
-          .callInSnapshot(
-              Durability.REPLICATED,
-              connection -> {
-                ShadowGuard.lockPartition(connection, partition);
-                if (replayer.measureWeight(connection) > MAX_VERIFICATION_WEIGHT) {
-                  return false;
-                }
-                context
-                    .checkpoints()
-                    .advancePhase(
-                        connection, partition, PartitionPhase.CATCHING_UP, PartitionPhase.READY);
-                replayer.replayAll(connection);
-                verifyAndRecord(connection, checkpoint, workerCount);
-                return true;
-              });
-    } catch (SQLException failure) {
-      throw replayer.addRowKey(failure);
-    }
-  }
+  protected abstract void verifyCopy() throws SQLException, InterruptedException;
 
-  private long verifyAndRecord(
-      Connection connection, PartitionCheckpoint checkpoint, int workerCount) throws SQLException {
-    long rowCount =
-        PartitionVerifier.verifyPartition(connection, partition, context.mapping(), workerCount);
-    context.checkpoints().recordSize(connection, partition, checkpoint.blockCount(), rowCount);
-    new ShadowGuard(context.layout()).guardPartitions(connection, List.of(partition));
-    return rowCount;
-  }
+  /** Reports the phase READY. It returns if another thread replays the log from now on. */
+  protected abstract void followSource() throws SQLException, InterruptedException;
 
-  private double sampleRowsPerBlock(Connection connection) throws SQLException {
-    long blockCount = PartitionTables.readBlockCount(connection, partition.getLiveTable());
-    if (blockCount == 0) {
-      return 0;
-    }
-    double sampleBlockCount = (double) Math.min(blockCount, SAMPLE_BLOCK_COUNT);
-    return VerbatimSql.queryOne(
-        connection,
-        "SELECT count(*) FROM %s TABLESAMPLE SYSTEM (%s)"
-            .formatted(partition.getLiveTable(), 100 * sampleBlockCount / blockCount),
-        row -> row.getLong(1) / sampleBlockCount);
-  }
+  protected abstract void discardCopy() throws SQLException, InterruptedException;
 }

@@ -44,7 +44,7 @@ public final class ReplayScheduler {
 
   private final BuildContext context;
   private final SuspendedPartitions suspended;
-  private final Collection<PartitionBuild> builds;
+  private final Collection<LocalBuild> builds;
   private volatile boolean awaitsFirstRound;
 
   /** The start of the oldest round that has not succeeded yet. */
@@ -57,7 +57,7 @@ public final class ReplayScheduler {
 
   /** {@code builds} is a thread-safe view of the change's current builds. */
   ReplayScheduler(
-      BuildContext context, SuspendedPartitions suspended, Collection<PartitionBuild> builds) {
+      BuildContext context, SuspendedPartitions suspended, Collection<LocalBuild> builds) {
     this.context = context;
     this.suspended = suspended;
     this.builds = builds;
@@ -122,10 +122,7 @@ public final class ReplayScheduler {
   }
 
   private List<LogReplayer> listReplayers() {
-    return builds.stream()
-        .filter(PartitionBuild::isReady)
-        .map(PartitionBuild::getReplayer)
-        .toList();
+    return builds.stream().filter(LocalBuild::isReady).map(LocalBuild::getReplayer).toList();
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change.checkpoint;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.build.BuildCheckpoint;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.PartitionNamespaces;
@@ -114,7 +115,9 @@ public final class Checkpoints {
           CREATE INDEX ON %1$s.partitions (mirror_order);
           CREATE TABLE %1$s.tails (partition_oid bigint PRIMARY KEY, token uuid, filenode oid, start_block bigint)
           """,
-          "ALTER TABLE %1$s.partitions ADD build_mode text");
+          "ALTER TABLE %1$s.partitions ADD build_mode text",
+          "ALTER TABLE %1$s.partitions ADD start_block bigint DEFAULT 0, ADD incarnation text"
+              + " DEFAULT ''");
 
   private static final int FORMAT_VERSION = MIGRATIONS.size() + 1;
 
@@ -326,6 +329,10 @@ public final class Checkpoints {
     return queryPartitions(connection, "WHERE name = ?", name).stream().findFirst();
   }
 
+  public CheckpointRow getRow(PartitionTables partition) {
+    return new CheckpointRow(partitionTable, "partition_oid = " + partition.oid());
+  }
+
   /**
    * Throws 40001 unless the phase is {@code expected}, as when a commit of unknown outcome
    * succeeded.
@@ -454,7 +461,12 @@ public final class Checkpoints {
             offset + chunk.end()));
   }
 
-  public void deleteChunks(Connection connection, PartitionTables partition) throws SQLException {
+  /** Returns a partition in {@code phase} to the start of the phase COPYING. */
+  public void resetCopy(Connection connection, PartitionTables partition, PartitionPhase phase)
+      throws SQLException {
+    advancePhase(connection, partition, phase, phase);
+    getRow(partition)
+        .writeCheckpoint(connection, BuildCheckpoint.INITIAL.withPhase(PartitionPhase.COPYING));
     Jdbc.update(
         connection,
         "DELETE FROM " + chunkTable + " WHERE blocks && int8range(?, ?, '[]')",

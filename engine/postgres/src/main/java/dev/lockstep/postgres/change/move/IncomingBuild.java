@@ -1,38 +1,37 @@
 package dev.lockstep.postgres.change.move;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.build.BuildCheckpoint;
+import dev.lockstep.core.build.BuildObservation.Rejection;
+import dev.lockstep.core.build.BuildPlanner;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.BuildProgress.PartitionState;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.build.PartitionBuild;
 import dev.lockstep.postgres.change.build.context.BuildFailures;
 import dev.lockstep.postgres.change.build.context.LocalRowSource;
 import dev.lockstep.postgres.change.build.copy.BlockStream;
 import dev.lockstep.postgres.change.build.verify.BlockVerifier;
-import dev.lockstep.postgres.change.move.IncomingState.Checkpoint;
 import dev.lockstep.postgres.change.move.RemoteReplay.Round;
 import dev.lockstep.postgres.change.move.SourcePartition.Capture;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Takes one incoming partition from its checkpoint to READY, and then follows its source. One
- * thread builds; the other methods are thread-safe.
- *
- * <p>A crash or failover of the source can lose commits that the target has read. The partition is
- * then verified again, and copied again if it differs.
+ * Builds a partition of another shard, and then follows its source. One thread builds; the other
+ * methods are thread-safe.
  */
-final class IncomingBuild {
-  private static final Logger LOG = LoggerFactory.getLogger(IncomingBuild.class);
+final class IncomingBuild extends PartitionBuild {
   private static final Duration BUSY_INTERVAL = Duration.ofMillis(50);
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(500);
 
@@ -57,31 +56,24 @@ final class IncomingBuild {
 
   private final IncomingContext context;
   private final ReentrantLock roundLock = new ReentrantLock(true);
-  private final AtomicLong copiedBlockCount = new AtomicLong();
-  private volatile PartitionPhase phase = PartitionPhase.PENDING;
-  private volatile long totalBlockCount;
   private volatile double growthBytesPerSecond;
   private volatile double rowsPerBlock = ESTIMATED_ROWS_PER_BLOCK;
   private volatile long readyUntilNanos = System.nanoTime();
   private volatile long nextRoundNanos = System.nanoTime();
 
+  private @Nullable RemoteReplay attemptReplay;
+  private long attemptStartNanos;
+
   /** Present while the partition is verified and no round has failed. Guarded by roundLock. */
   private @Nullable RemoteReplay verifiedReplay;
 
   IncomingBuild(IncomingContext context) {
+    super(context.getTable(), PartitionPhase.PENDING);
     this.context = context;
   }
 
-  PartitionState getState() {
-    long copiedCount = copiedBlockCount.get();
-    return new PartitionState(
-        phase,
-        (long) (copiedCount * rowsPerBlock),
-        (long) (Math.max(copiedCount, totalBlockCount) * rowsPerBlock));
-  }
-
   double getGrowthRate() {
-    return phase.compareTo(PartitionPhase.INDEXING) <= 0 ? growthBytesPerSecond : 0;
+    return getPhase().compareTo(PartitionPhase.INDEXING) <= 0 ? growthBytesPerSecond : 0;
   }
 
   boolean isReady() {
@@ -90,37 +82,43 @@ final class IncomingBuild {
 
   /** Runs until an interrupt or a failure, after which it may be called again. */
   void buildPartition() throws SQLException, InterruptedException {
-    Checkpoint checkpoint =
-        context
-            .connections()
-            .callInTransaction(
-                Durability.ASYNCHRONOUS,
-                connection -> context.state().readCheckpoint(connection, context.getMove()));
-    RemoteReplay replay = new RemoteReplay(context, readCapture(), checkpoint);
+    BuildCheckpoint checkpoint =
+        context.connections().callInTransaction(Durability.ASYNCHRONOUS, this::lockCheckpoint);
+    Capture capture = readCapture();
+    attemptReplay = new RemoteReplay(context, capture, checkpoint);
+    attemptStartNanos = System.nanoTime();
     try {
-      copyAndVerify(replay);
-      followSource(replay);
+      runOperations(capture.getIncarnation(), Rejection.NONE, () -> {});
     } catch (SQLException failure) {
       readyUntilNanos = System.nanoTime();
-      if (!SqlFailures.isTransient(failure)
-          && !TRANSIENT_SOURCE_STATES.contains(SqlFailures.getState(failure))) {
-        if (readCapture().getIncarnation().equals(replay.getCheckpoint().incarnation())) {
-          throw BuildFailures.addPartitionName(context.getMove().partition().name(), failure);
-        }
-        context
-            .connections()
-            .runInTransaction(
-                Durability.LOCAL,
-                connection -> context.state().resetPartition(connection, context.getMove()));
-      }
-      // A retry logs its message, which must not contain row values.
-      throw SqlFailures.isTransient(failure)
-          ? failure
-          : new SQLException(
-              "SQLSTATE %s in the build of %s".formatted(failure.getSQLState(), context.getTable()),
-              SqlState.SERIALIZATION_FAILURE,
-              failure);
+      throw BuildFailures.addPartitionName(context.getMove().partition().name(), failure);
     }
+  }
+
+  /** The table lock waits for the batches of an earlier attempt, which store no checkpoint. */
+  private BuildCheckpoint lockCheckpoint(Connection connection) throws SQLException {
+    Jdbc.execute(
+        connection, WriterLocks.SET_LONG_LOCK_TIMEOUT + "; LOCK TABLE " + context.getTable());
+    return context.state().getRow(context.getMove()).readCheckpoint(connection);
+  }
+
+  private RemoteReplay getReplay() {
+    return requireNonNull(attemptReplay);
+  }
+
+  @Override
+  protected boolean isSourceUnavailable(SQLException failure) {
+    return TRANSIENT_SOURCE_STATES.contains(SqlFailures.getState(failure));
+  }
+
+  @Override
+  protected BuildCheckpoint readCheckpoint() {
+    return getReplay().getCheckpoint();
+  }
+
+  @Override
+  protected String readIncarnation() throws SQLException, InterruptedException {
+    return readCapture().getIncarnation();
   }
 
   private Capture readCapture() throws SQLException, InterruptedException {
@@ -130,7 +128,6 @@ final class IncomingBuild {
         .callWithConnection(
             connection -> {
               Capture capture = context.source().readCapture(connection);
-              totalBlockCount = capture.blockCount();
               Jdbc.queryOptional(
                       connection,
                       "SELECT reltuples / relpages FROM pg_class WHERE oid = ?::oid AND relpages >"
@@ -138,45 +135,61 @@ final class IncomingBuild {
                       row -> row.getDouble(1),
                       capture.tables().oid())
                   .ifPresent(density -> rowsPerBlock = density);
+              totalRowCount = (long) (capture.blockCount() * rowsPerBlock);
               return capture;
             });
   }
 
-  private void copyAndVerify(RemoteReplay replay) throws SQLException, InterruptedException {
-    String incarnation = replay.getCapture().getIncarnation();
-    if (replay.getCheckpoint().phase() == PartitionPhase.PENDING) {
-      context.throttle().getDiskGuard().awaitSpace(totalBlockCount * BlockStream.BLOCK_BYTES);
-      replay.commitCheckpoint(
-          Durability.ASYNCHRONOUS, _ -> new Checkpoint(PartitionPhase.COPYING, 0, incarnation));
-    }
-    copiedBlockCount.set(replay.getCheckpoint().startBlock());
-    long startNanos = System.nanoTime();
-    RemoteCopier copier = new RemoteCopier(context, replay, copiedBlockCount);
-    while (replay.getCheckpoint().phase() == PartitionPhase.COPYING) {
-      setPhase(PartitionPhase.COPYING);
-      long grownBytes =
-          (readCapture().blockCount() - replay.getCapture().blockCount()) * BlockStream.BLOCK_BYTES;
-      growthBytesPerSecond = grownBytes / Math.max(1, (System.nanoTime() - startNanos) / 1e9);
-      if (!copier.tryCopyBlocks()) {
-        Thread.sleep(BUSY_INTERVAL);
-      }
-    }
-    if (replay.getCheckpoint().phase() == PartitionPhase.INDEXING) {
-      setPhase(PartitionPhase.INDEXING);
-      copier.buildIndexes();
-    }
-    if (!replay.isVerified()) {
-      verifyPartition(replay);
-      replay.commitCheckpoint(
-          Durability.LOCAL,
-          _ ->
-              new Checkpoint(
-                  PartitionPhase.READY, replay.getCheckpoint().startBlock(), incarnation));
-    }
+  /** The source has started it already. */
+  @Override
+  protected void startCapture() throws SQLException, InterruptedException {
+    Capture capture = getReplay().getCapture();
+    context.throttle().getDiskGuard().awaitSpace(capture.blockCount() * BlockStream.BLOCK_BYTES);
+    getReplay()
+        .commitCheckpoint(
+            Durability.ASYNCHRONOUS,
+            _ -> new BuildCheckpoint(PartitionPhase.COPYING, 0, capture.getIncarnation()));
   }
 
-  private void verifyPartition(RemoteReplay replay) throws SQLException, InterruptedException {
-    setPhase(PartitionPhase.CATCHING_UP);
+  @Override
+  protected void streamBlocks(BuildCheckpoint checkpoint)
+      throws SQLException, InterruptedException {
+    runStream(checkpoint, BuildPlanner.MAX_STREAM_TIME);
+  }
+
+  @Override
+  protected void copyChunks(BuildCheckpoint checkpoint) throws SQLException, InterruptedException {
+    runStream(checkpoint, BuildPlanner.MAX_CHUNK_TIME);
+  }
+
+  private void runStream(BuildCheckpoint checkpoint, Duration timeLimit)
+      throws SQLException, InterruptedException {
+    long grownBlockCount = readCapture().blockCount() - getReplay().getCapture().blockCount();
+    growthBytesPerSecond =
+        grownBlockCount
+            * BlockStream.BLOCK_BYTES
+            / Math.max(1, (System.nanoTime() - attemptStartNanos) / 1e9);
+    copiedRowCount.set((long) (checkpoint.startBlock() * rowsPerBlock));
+    new RemoteCopier(context, getReplay()).streamBlocks(copiedRowCount, timeLimit);
+  }
+
+  @Override
+  protected void buildIndexes() throws SQLException, InterruptedException {
+    new RemoteCopier(context, getReplay()).buildIndexes();
+  }
+
+  @Override
+  protected void discardCopy() throws SQLException, InterruptedException {
+    context
+        .connections()
+        .runInTransaction(
+            Durability.LOCAL,
+            connection -> context.state().resetPartition(connection, context.getMove()));
+  }
+
+  @Override
+  protected void verifyCopy() throws SQLException, InterruptedException {
+    RemoteReplay replay = getReplay();
     MoveTemplate template = context.source().template();
     BlockVerifier.verifyPartition(
         new BlockVerifier.Tables(
@@ -190,6 +203,13 @@ final class IncomingBuild {
         new VerificationReplay(replay),
         context.spoolDirectory());
     context.source().rows().closeIdleReaders();
+    replay.commitCheckpoint(
+        Durability.LOCAL,
+        _ ->
+            new BuildCheckpoint(
+                PartitionPhase.READY,
+                replay.getCheckpoint().startBlock(),
+                replay.getCapture().getIncarnation()));
   }
 
   private final class VerificationReplay implements BlockVerifier.Replay {
@@ -229,7 +249,9 @@ final class IncomingBuild {
     }
   }
 
-  private void followSource(RemoteReplay replay) throws SQLException, InterruptedException {
+  @Override
+  protected void followSource() throws SQLException, InterruptedException {
+    RemoteReplay replay = getReplay();
     roundLock.lockInterruptibly();
     try {
       verifiedReplay = replay;
@@ -296,12 +318,5 @@ final class IncomingBuild {
       return IDLE_INTERVAL;
     }
     return round.complete() ? BUSY_INTERVAL : Duration.ZERO;
-  }
-
-  private void setPhase(PartitionPhase newPhase) {
-    if (phase != newPhase) {
-      phase = newPhase;
-      LOG.info("{} is {}", context.getTable(), newPhase);
-    }
   }
 }

@@ -5,9 +5,9 @@ import static dev.lockstep.core.Sql.quoteLiteral;
 
 import dev.lockstep.common.Json;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.build.BuildCheckpoint;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Move;
-import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
@@ -15,6 +15,7 @@ import dev.lockstep.postgres.change.TableIndexes;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.checkpoint.CheckpointRow;
 import dev.lockstep.postgres.change.cutover.SwapRehearsal;
 import dev.lockstep.postgres.change.plan.DependencyTable;
 import dev.lockstep.postgres.definition.DeparsedSql;
@@ -56,25 +57,6 @@ record IncomingState(TableLayout layout) {
       END
       """;
 
-  /**
-   * The progress of one partition.
-   *
-   * @param startBlock each source row that is neither copied nor logged lies at or after it
-   * @param incarnation the {@link SourcePartition.Capture#getIncarnation} that the rows were copied
-   *     from or last verified against
-   */
-  record Checkpoint(PartitionPhase phase, long startBlock, String incarnation) {
-    static final Checkpoint INITIAL = new Checkpoint(PartitionPhase.PENDING, 0, "");
-
-    Checkpoint withPhase(PartitionPhase newPhase) {
-      return new Checkpoint(newPhase, startBlock, incarnation);
-    }
-
-    Checkpoint withStartBlock(long block) {
-      return new Checkpoint(phase, block, incarnation);
-    }
-  }
-
   void createObjects(Connection connection, ChangePlan plan, List<Move> moves) throws SQLException {
     MoveTemplate template = MoveTemplate.createTables(connection, layout, plan, moves);
     Jdbc.execute(connection, CREATE_TABLES.formatted(getChangeTable(), getCheckpointTable()));
@@ -86,7 +68,7 @@ record IncomingState(TableLayout layout) {
     for (Move move : moves) {
       Jdbc.update(
           connection, "INSERT INTO " + getCheckpointTable() + " VALUES (?)", move.newPartitionId());
-      writeCheckpoint(connection, move, Checkpoint.INITIAL);
+      getRow(move).writeCheckpoint(connection, BuildCheckpoint.INITIAL);
     }
   }
 
@@ -102,32 +84,8 @@ record IncomingState(TableLayout layout) {
                     getChangeTable() + " does not have format version " + FORMAT_VERSION));
   }
 
-  /** The lock waits for any transaction whose outcome an earlier attempt left unknown. */
-  Checkpoint readCheckpoint(Connection connection, Move move) throws SQLException {
-    Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT + "; LOCK TABLE " + getTable(move));
-    return Jdbc.queryOne(
-        connection,
-        "SELECT phase, start_block, incarnation FROM "
-            + getCheckpointTable()
-            + " WHERE partition_id = ? FOR UPDATE",
-        row ->
-            new Checkpoint(
-                PartitionPhase.valueOf(row.getString(1)), row.getLong(2), row.getString(3)),
-        move.newPartitionId());
-  }
-
-  Checkpoint writeCheckpoint(Connection connection, Move move, Checkpoint checkpoint)
-      throws SQLException {
-    Jdbc.update(
-        connection,
-        "UPDATE "
-            + getCheckpointTable()
-            + " SET phase = ?, start_block = ?, incarnation = ? WHERE partition_id = ?",
-        checkpoint.phase().name(),
-        checkpoint.startBlock(),
-        checkpoint.incarnation(),
-        move.newPartitionId());
-    return checkpoint;
+  CheckpointRow getRow(Move move) {
+    return new CheckpointRow(getCheckpointTable(), "partition_id = " + move.newPartitionId());
   }
 
   /**
@@ -139,7 +97,7 @@ record IncomingState(TableLayout layout) {
         "SELECT voted FROM " + getChangeTable() + " FOR SHARE",
         row -> row.getBoolean(1))) {
       TableIndexes.truncateAndDropIndexes(connection, getTable(move));
-      writeCheckpoint(connection, move, Checkpoint.INITIAL);
+      getRow(move).writeCheckpoint(connection, BuildCheckpoint.INITIAL);
     }
   }
 

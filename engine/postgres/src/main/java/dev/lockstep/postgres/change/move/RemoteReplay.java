@@ -5,6 +5,7 @@ import static dev.lockstep.core.Sql.quoteLiteral;
 
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.build.BuildCheckpoint;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
@@ -16,7 +17,6 @@ import dev.lockstep.postgres.change.build.replay.LogSegments;
 import dev.lockstep.postgres.change.capture.CaptureTriggers;
 import dev.lockstep.postgres.change.capture.Watermark;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints.BlockRange;
-import dev.lockstep.postgres.change.move.IncomingState.Checkpoint;
 import dev.lockstep.postgres.change.move.SourcePartition.Capture;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -75,7 +75,7 @@ final class RemoteReplay {
   private final Watermark watermark;
   private final LogSegments segments;
   private final BacklogTrend trend = new BacklogTrend(System::nanoTime);
-  private Checkpoint checkpoint;
+  private BuildCheckpoint checkpoint;
   private long unreclaimedEntryCount;
 
   /** Only {@code openWriters} can still add unlogged rows before this block. */
@@ -92,7 +92,7 @@ final class RemoteReplay {
   /** False if the last round found no row at or after {@code watermarkBlock}. */
   private boolean hasNewBlocks = true;
 
-  RemoteReplay(IncomingContext context, Capture capture, Checkpoint checkpoint) {
+  RemoteReplay(IncomingContext context, Capture capture, BuildCheckpoint checkpoint) {
     this.context = context;
     this.source = context.source();
     this.capture = capture;
@@ -114,7 +114,7 @@ final class RemoteReplay {
             });
   }
 
-  Checkpoint getCheckpoint() {
+  BuildCheckpoint getCheckpoint() {
     return checkpoint;
   }
 
@@ -122,13 +122,8 @@ final class RemoteReplay {
     return capture;
   }
 
-  boolean isVerified() {
-    return checkpoint.phase() == PartitionPhase.READY
-        && checkpoint.incarnation().equals(capture.getIncarnation());
-  }
-
   /** Commits {@code work} together with the checkpoint that it returns. */
-  void commitCheckpoint(Durability durability, ChangeConnections.Query<Checkpoint> work)
+  void commitCheckpoint(Durability durability, ChangeConnections.Query<BuildCheckpoint> work)
       throws SQLException, InterruptedException {
     checkpoint =
         context
@@ -138,7 +133,8 @@ final class RemoteReplay {
                 connection ->
                     context
                         .state()
-                        .writeCheckpoint(connection, context.getMove(), work.call(connection)));
+                        .getRow(context.getMove())
+                        .writeCheckpoint(connection, work.call(connection)));
   }
 
   /**

@@ -1,10 +1,11 @@
 package dev.lockstep.postgres.change.build.copy;
 
-import static dev.lockstep.core.Sql.joinIdentifiers;
 import static dev.lockstep.core.Sql.quoteIdentifier;
-import static dev.lockstep.postgres.change.build.copy.BlockStream.BLOCK_BYTES;
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.build.BuildCheckpoint;
+import dev.lockstep.core.build.BuildPlanner;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
@@ -13,6 +14,7 @@ import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.build.context.BuildContext;
 import dev.lockstep.postgres.change.build.context.UpdateRate;
+import dev.lockstep.postgres.change.checkpoint.Checkpoints;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints.BlockRange;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints.PartitionCheckpoint;
 import dev.lockstep.postgres.change.checkpoint.PartitionTables;
@@ -22,27 +24,23 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.postgresql.PGConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Streams a live partition into its empty shadow through one {@code COPY ... FREEZE}, which writes
- * each page once, frozen and all-visible. Like {@link ChunkCopier}, it reads each chunk in its own
- * snapshot. A pause, a rate limit or frequent updates end the stream: it commits its blocks as one
- * chunk and leaves the rest to ChunkCopier. An instance is used for one attempt. See
- * journal/frozen-copy.md.
+ * Feeds a {@link CopyStream} from a live partition on the same server. Frequent updates also end
+ * the stream, and {@link ChunkCopier} copies the rest. An instance is used for one attempt.
  */
 @SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
-public final class FrozenCopier {
+public final class FrozenCopier implements CopyStream.Source {
   private static final Logger LOG = LoggerFactory.getLogger(FrozenCopier.class);
 
   /** A smaller partition is still in shared buffers when the vacuum freezes it. */
   static final long MIN_BLOCK_COUNT = 2_048;
 
   private static final long CHUNK_BLOCKS = 64;
-  private static final long CHUNKS_PER_WRITER_CHECK = 32;
   private static final int MAX_CONVERTED_CHUNK_BYTES = 4 << 20;
+  private static final int BATCH_BYTES = 64 << 10;
 
   /** The longest time that the open transaction waits for the next chunk. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
@@ -85,16 +83,16 @@ public final class FrozenCopier {
   }
 
   /**
-   * Returns the number of blocks that it committed. A failed stream is only logged: ChunkCopier
+   * Returns whether it has copied the whole partition. A failed stream is only logged: ChunkCopier
    * repeats its work, and reports a rejected row with its key.
    *
    * @param supportsShortSnapshots whether {@code IncrementalBuild} could copy the partition
    *     instead. The stream does not wait for the first update rate, which decides that.
    */
-  public long streamBlocks(boolean supportsShortSnapshots)
+  public boolean streamBlocks(BuildCheckpoint initial, boolean supportsShortSnapshots)
       throws SQLException, InterruptedException {
-    if (checkpoint.blockCount() < MIN_BLOCK_COUNT || !permitsLongTransaction()) {
-      return 0;
+    if (checkpoint.blockCount() < MIN_BLOCK_COUNT || !permitsStream(Duration.ZERO)) {
+      return false;
     }
     try {
       if (context.connections().callWithConnection(this::supportsBinaryCopy)) {
@@ -106,7 +104,9 @@ public final class FrozenCopier {
                 () ->
                     context
                         .connections()
-                        .callInTransaction(Durability.REPLICATED, this::importBlocks));
+                        .callInTransaction(
+                            Durability.REPLICATED,
+                            connection -> importBlocks(connection, initial)));
       }
     } catch (SQLException failure) {
       LOG.warn(
@@ -114,12 +114,47 @@ public final class FrozenCopier {
           partition.getLiveTable(),
           SqlFailures.describeFailure(failure));
     }
-    return 0;
+    return false;
   }
 
-  private boolean permitsLongTransaction() throws SQLException, InterruptedException {
-    return Double.isInfinite(context.throttle().getRowBudget(IDLE_TIMEOUT))
+  @Override
+  public boolean permitsStream(Duration idleTime) throws SQLException, InterruptedException {
+    provisional = provisional && (!updateRate.sampleRate() || updateRate.isKnownHigh());
+    return idleTime.compareTo(IDLE_TIMEOUT) < 0
+        && Double.isInfinite(context.throttle().getRowBudget(IDLE_TIMEOUT))
         && !updateRate.isKnownHigh();
+  }
+
+  /** The replay copies the blocks that the partition has added. */
+  @Override
+  public long findEndBlock() {
+    return checkpoint.blockCount();
+  }
+
+  @Override
+  public CopyStream.Relay openRelay(BinaryCopy target) {
+    return new CopyStream.Relay(1, CHUNK_BLOCKS, chunk -> relayChunk(chunk, target));
+  }
+
+  private long relayChunk(BlockRange chunk, BinaryCopy target)
+      throws SQLException, InterruptedException {
+    String rows = "SELECT * FROM " + partition.getLiveTable() + " WHERE " + chunk.buildCondition();
+    AtomicLong byteCount = new AtomicLong();
+    BinaryCopy.BatchConsumer consumer =
+        (file, _) -> {
+          if (byteCount.addAndGet(file.length) > MAX_CONVERTED_CHUNK_BYTES) {
+            throw new SQLException(
+                "the converted rows of one chunk exceed " + MAX_CONVERTED_CHUNK_BYTES + " bytes",
+                SqlState.PROGRAM_LIMIT_EXCEEDED);
+          }
+          target.importRows(file);
+        };
+    return context
+        .connections()
+        .callWithConnection(
+            connection ->
+                BinaryCopy.exportBatches(
+                    connection, context.mapping().row().applyTo(rows), BATCH_BYTES, consumer));
   }
 
   /** INSERT keeps out-of-line values compressed, and out of the agent's memory. */
@@ -144,72 +179,33 @@ public final class FrozenCopier {
     return VerbatimSql.queryOne(connection, query, row -> row.getBoolean(1));
   }
 
-  private long admitChunk(long startBlock, int writerPid)
+  private boolean importBlocks(Connection connection, BuildCheckpoint initial)
       throws SQLException, InterruptedException {
-    copiedRowCount.set(checkpoint.rowCount() * startBlock / checkpoint.blockCount());
-    provisional = provisional && (!updateRate.sampleRate() || updateRate.isKnownHigh());
-    boolean checksWriter =
-        startBlock > 0 && startBlock % (CHUNK_BLOCKS * CHUNKS_PER_WRITER_CHECK) == 0;
-    return !(checksWriter && hasWriterFailed(writerPid))
-            && context.throttle().tryAwaitChunk(CHUNK_BLOCKS * BLOCK_BYTES, IDLE_TIMEOUT)
-            && permitsLongTransaction()
-        ? CHUNK_BLOCKS
-        : 0;
-  }
-
-  /** After an error, the server discards the rest of the stream without closing it. */
-  private boolean hasWriterFailed(int writerPid) throws SQLException, InterruptedException {
-    return context
-        .connections()
-        .callWithConnection(
-            connection ->
-                Jdbc.queryOne(
-                    connection,
-                    "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE pid = ? AND backend_xid"
-                        + " IS NULL)",
-                    row -> row.getBoolean(1),
-                    writerPid));
-  }
-
-  /** Returns the number of blocks that it copied and recorded. */
-  private long importBlocks(Connection connection) throws SQLException, InterruptedException {
+    Checkpoints checkpoints = context.checkpoints();
     String table = partition.getShadowTable();
     Jdbc.execute(connection, "LOCK TABLE " + table);
-    if (!context
-        .checkpoints()
-        .readUncopiedRanges(connection, partition, checkpoint.blockCount())
-        .equals(List.of(new BlockRange(0, checkpoint.blockCount())))) {
-      return 0;
+    if (!checkpoints
+        .readUncopiedRanges(connection, partition, findEndBlock())
+        .equals(List.of(new BlockRange(0, findEndBlock())))) {
+      return false;
     }
-    // Early writeback keeps a checkpoint's fsync from stalling client commits.
-    Jdbc.execute(connection, "SET LOCAL backend_flush_after = '256kB'; TRUNCATE " + table);
-    BlockStream stream =
-        new BlockStream(
-            context.connections(),
-            partition.getLiveTable(),
-            context.mapping().row(),
-            context.throttle(),
-            MAX_CONVERTED_CHUNK_BYTES,
-            false);
-    long blockCount;
-    String columns = joinIdentifiers(context.mapping().row().columns());
-    try (BinaryCopy copy = new BinaryCopy(connection, table + " (" + columns + ")")) {
-      int writerPid = connection.unwrap(PGConnection.class).getBackendPID();
-      blockCount =
-          stream.copyBlocks(
-              new BlockRange(0, checkpoint.blockCount()),
-              copy,
-              block -> admitChunk(block, writerPid));
-    }
-    if (blockCount == 0 || (provisional && updateRate.isHigh())) {
+    BuildCheckpoint next =
+        new CopyStream(
+                this,
+                context.connections(),
+                context.throttle(),
+                copiedRowCount,
+                BuildPlanner.MAX_STREAM_TIME)
+            .copyBlocks(
+                connection, table, context.mapping().row().columns(), initial, findEndBlock());
+    if (provisional && updateRate.isHigh()) {
       connection.rollback();
       copiedRowCount.set(0);
-      return 0;
+      return false;
     }
-    context
-        .checkpoints()
-        .advancePhase(connection, partition, PartitionPhase.COPYING, PartitionPhase.COPYING);
-    context.checkpoints().recordChunk(connection, partition, new BlockRange(0, blockCount));
-    return blockCount;
+    checkpoints.advancePhase(connection, partition, PartitionPhase.COPYING, next.phase());
+    checkpoints.getRow(partition).writeCheckpoint(connection, next);
+    checkpoints.recordChunk(connection, partition, new BlockRange(0, next.startBlock()));
+    return next.phase() == PartitionPhase.INDEXING;
   }
 }

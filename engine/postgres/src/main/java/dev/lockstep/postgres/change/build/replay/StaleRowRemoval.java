@@ -13,7 +13,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /**
- * Ends the COPYING phase. Chunks use separate snapshots, so the copy can hold a row twice, or a
+ * Precedes the index builds. Chunks use separate snapshots, so the copy can hold a row twice, or a
  * unique value in two rows. Deleting such rows lets the index builds succeed; their log entries
  * remain, so the replay inserts them again.
  *
@@ -42,10 +42,6 @@ public record StaleRowRemoval(
                   row -> row.getBoolean(1))) {
                 deleteStaleRows(connection);
               }
-              context
-                  .checkpoints()
-                  .advancePhase(
-                      connection, partition, PartitionPhase.COPYING, PartitionPhase.INDEXING);
             });
   }
 
@@ -94,7 +90,7 @@ public record StaleRowRemoval(
               context
                   .checkpoints()
                   .advancePhase(
-                      connection, partition, PartitionPhase.COPYING, PartitionPhase.COPYING);
+                      connection, partition, PartitionPhase.INDEXING, PartitionPhase.INDEXING);
               Jdbc.execute(
                   connection,
                   "DELETE FROM %s WHERE ctid = ANY ('%s')"
