@@ -4,6 +4,9 @@ import static dev.lockstep.core.Sql.joinIdentifiers;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
@@ -26,7 +29,12 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
   private static final int STAGED_BATCH_BYTES = 48 << 10;
   private static final int MAX_QUEUED_BATCH_BYTES = 1 << 20;
   private static final int WORKER_COUNT = 6;
-  private static final Batch END_OF_STREAM = new Batch(new byte[0], 0, false);
+  private static final int MAX_BATCHES_PER_COPY = 32;
+
+  /** Another writer can be waiting for the uncommitted rows of a COPY that has no input. */
+  private static final Duration COPY_IDLE_TIMEOUT = Duration.ofMillis(50);
+
+  private static final Batch END_OF_STREAM = new Batch(new byte[0], 0, true);
   private static final String STAGING_TABLE = "pg_temp.lockstep_staged_rows";
 
   /** Without statistics the planner would sort the whole partition for a merge join. */
@@ -43,7 +51,9 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
   private record Batch(byte[] file, int rowCount, boolean staged) {}
 
-  /** Runs after each batch, on the thread that has applied it. */
+  private record Transaction(int rowCount, @Nullable Batch nextBatch) {}
+
+  /** Runs after each transaction, on the thread that has committed it. */
   @FunctionalInterface
   interface BatchListener {
     void handleBatch(int rowCount) throws SQLException, InterruptedException;
@@ -77,8 +87,10 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
                     STAGED_BATCH_BYTES,
                     (file, count) -> submitBatch(batches, new Batch(file, count, true), listener)));
           } else {
-            for (Batch batch = batches.take(); batch.file().length > 0; batch = batches.take()) {
-              applyBatch(batch, listener);
+            Batch batch = batches.take();
+            while (batch.file().length > 0) {
+              Batch next = applyBatches(batch, batches, listener);
+              batch = next != null ? next : batches.take();
             }
           }
           batches.put(END_OF_STREAM);
@@ -90,7 +102,7 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
   private void submitBatch(BlockingQueue<Batch> batches, Batch batch, BatchListener listener)
       throws SQLException, InterruptedException {
     if (batch.file().length > MAX_QUEUED_BATCH_BYTES) {
-      applyBatch(batch, listener);
+      applyBatches(batch, null, listener);
     } else {
       batches.put(batch);
     }
@@ -141,25 +153,54 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
         });
   }
 
-  private void applyBatch(Batch batch, BatchListener listener)
+  /**
+   * Applies {@code first} in one transaction. Plain rows share it with the following plain batches
+   * of {@code queue}, so that the writer seldom waits for a round trip or a flush. Returns a batch
+   * that it has taken and not applied.
+   */
+  private @Nullable Batch applyBatches(
+      Batch first, @Nullable BlockingQueue<Batch> queue, BatchListener listener)
       throws SQLException, InterruptedException {
-    connections.runInTransaction(
-        Durability.LOCAL,
-        connection -> {
-          // After a checkpoint most rows log a page image, for which the bulk work's zstd is too
-          // slow.
-          Jdbc.execute(connection, "SET LOCAL wal_compression TO DEFAULT");
-          try (BinaryCopy copy =
-              batch.staged() ? startStaging(connection) : startCopy(connection, false)) {
-            copy.importRows(batch.file());
-            copy.finishImport();
-          }
-          if (batch.staged()) {
-            Jdbc.execute(
-                connection, ReplayStatements.USE_INDEX_LOOKUPS + buildDelete() + buildInsert());
-          }
-        });
-    listener.handleBatch(batch.rowCount());
+    Transaction transaction =
+        connections.callInTransaction(
+            Durability.LOCAL,
+            connection -> {
+              // After a checkpoint most rows log a page image, for which zstd is too slow.
+              Jdbc.execute(connection, "SET LOCAL wal_compression TO DEFAULT");
+              return first.staged()
+                  ? applyStagedRows(connection, first)
+                  : copyPlainRows(connection, first, queue);
+            });
+    listener.handleBatch(transaction.rowCount());
+    return transaction.nextBatch();
+  }
+
+  private Transaction applyStagedRows(Connection connection, Batch batch) throws SQLException {
+    try (BinaryCopy copy = startStaging(connection)) {
+      copy.importRows(batch.file());
+      copy.finishImport();
+    }
+    Jdbc.execute(connection, ReplayStatements.USE_INDEX_LOOKUPS + buildDelete() + buildInsert());
+    return new Transaction(batch.rowCount(), null);
+  }
+
+  private Transaction copyPlainRows(
+      Connection connection, Batch first, @Nullable BlockingQueue<Batch> queue)
+      throws SQLException, InterruptedException {
+    int rowCount = 0;
+    Batch batch = first;
+    try (BinaryCopy copy = startCopy(connection, false)) {
+      for (int count = 1; batch != null && !batch.staged(); count++) {
+        copy.importRows(batch.file());
+        rowCount += batch.rowCount();
+        batch =
+            queue == null || count == MAX_BATCHES_PER_COPY
+                ? null
+                : queue.poll(COPY_IDLE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+      }
+      copy.finishImport();
+    }
+    return new Transaction(rowCount, batch);
   }
 
   /** Starts a COPY of plain rows into the partition. */
