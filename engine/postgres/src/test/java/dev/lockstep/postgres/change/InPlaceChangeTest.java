@@ -259,6 +259,31 @@ class InPlaceChangeTest {
     assertThat(listIndexOids("true")).hasSize(3).isEqualTo(indexOids);
   }
 
+  /** The fixture's host has 4 workers. */
+  @Test
+  void buildsThatWaitForASnapshotFreeTheirWorkers() throws Exception {
+    for (int day = 3; day < 9; day++) {
+      table.executeOnBoth(
+          """
+          CREATE TABLE p%1$d PARTITION OF t FOR VALUES FROM (%1$d) TO (%1$d + 1);
+          INSERT INTO t (day, id, n) SELECT %1$d, id, id FROM generate_series(1, 30000) id
+          """
+              .formatted(day));
+    }
+    Connection reader = table.openTransaction(SNAPSHOT_READ);
+    ChangeExecution change = startBlockedChange(CREATE_INDEX, "old snapshot");
+
+    waitUntil(
+        () ->
+            table.queryNumber(
+                    "SELECT count(*) FROM pg_stat_progress_create_index WHERE phase = 'waiting for"
+                        + " old snapshots' AND pg_relation_size(relid) > 1000000")
+                == 6);
+
+    reader.commit();
+    table.commitAndCompare(change);
+  }
+
   @Test
   void terminatedBuildIsRepeated() throws Exception {
     Connection reader = table.openTransaction(SNAPSHOT_READ);

@@ -93,7 +93,7 @@ final class InPlaceBuild {
     this.earlyObjects = earlyObjects;
     this.throttle = throttle;
     this.failures = failures;
-    this.scheduler = new IndexScheduler(throttle, failures, roundRequested::release);
+    this.scheduler = new IndexScheduler(throttle, connections, failures, roundRequested::release);
     this.hosting = hosting;
     this.blockers = hosting.createBlockerMonitor(Strategy.IN_PLACE);
     this.thread =

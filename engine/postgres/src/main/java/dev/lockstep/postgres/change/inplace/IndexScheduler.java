@@ -2,6 +2,13 @@ package dev.lockstep.postgres.change.inplace;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
 import dev.lockstep.postgres.change.ParallelTasks;
@@ -36,6 +43,16 @@ final class IndexScheduler {
   private static final long MAX_ROWS_PER_WORKER = 1_000_000;
 
   private static final Duration RATE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration WAIT_POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** Each build that waits for older snapshots keeps a connection. */
+  private static final int MAX_WAITING_BUILD_COUNT = 16;
+
+  private static final String QUERY_AWAITS_SNAPSHOTS =
+      """
+      SELECT count(*) > 0 FROM pg_stat_progress_create_index
+      WHERE relid = ?::oid AND datname = current_database() AND phase = 'waiting for old snapshots'
+      """;
 
   /** Work that reads a whole partition, and that is idempotent. */
   @FunctionalInterface
@@ -48,16 +65,52 @@ final class IndexScheduler {
 
   private record Build(long partitionOid, Thread thread) {}
 
+  /** The permit of one partition's build. One thread at a time uses it. */
+  private final class Permit implements AutoCloseable {
+    private final Semaphore buildPermits;
+    private @Nullable Semaphore heldPermits;
+
+    Permit(boolean isSmall) {
+      buildPermits = isSmall ? smallBuildPermits : largeBuildPermits;
+    }
+
+    void acquirePermit() throws InterruptedException {
+      if (!buildPermits.equals(heldPermits)) {
+        close();
+        buildPermits.acquire();
+        heldPermits = buildPermits;
+      }
+    }
+
+    /** Lets the next large partition start, unless too many are waiting. */
+    void yieldPermit() {
+      if (buildPermits.equals(largeBuildPermits) && waiterPermits.tryAcquire()) {
+        close();
+        heldPermits = waiterPermits;
+      }
+    }
+
+    @Override
+    public void close() {
+      if (heldPermits != null) {
+        heldPermits.release();
+        heldPermits = null;
+      }
+    }
+  }
+
   private final Throttle throttle;
+  private final ChangeConnections connections;
   private final BuildFailures failures;
   private final Runnable completionListener;
   private final Semaphore smallBuildPermits = new Semaphore(1, true);
   private final Semaphore largeBuildPermits;
+  private final Semaphore waiterPermits = new Semaphore(MAX_WAITING_BUILD_COUNT);
   private final Map<String, Build> builds = new HashMap<>();
   private final Map<String, PartitionState> states = new ConcurrentHashMap<>();
 
-  IndexScheduler(Throttle throttle, BuildFailures failures, Runnable completionListener) {
-
+  IndexScheduler(Throttle throttle, ChangeConnections connections, BuildFailures failures, Runnable completionListener) {
+    this.connections = connections;
     this.throttle = throttle;
     this.failures = failures;
     this.completionListener = completionListener;
@@ -119,37 +172,68 @@ final class IndexScheduler {
 
   private void buildPartition(String name, PartitionSize size, List<Task> missing)
       throws SQLException, InterruptedException {
-    Semaphore permits =
-        size.totalBytes() <= SMALL_PARTITION_BYTES ? smallBuildPermits : largeBuildPermits;
-    permits.acquire();
-    try {
+    try (Permit permit = new Permit(size.totalBytes() <= SMALL_PARTITION_BYTES)) {
+      permit.acquirePermit();
       long chargedRowCount = awaitRateLimit(name, size.rowCount());
       for (Task task : missing) {
-        long parallelRowCount = task.isParallel() ? size.rowCount() : 0;
-        throttle
-            .getDiskGuard()
-            .awaitSpace(parallelRowCount * ChangeEstimator.ESTIMATED_INDEX_ENTRY_BYTES);
-        throttle.runTask(
-            Math.clamp(
-                parallelRowCount / MAX_ROWS_PER_WORKER, 1, (throttle.getMaxWorkerCount() + 1) / 2),
-            computeWorkerShare(parallelRowCount),
-            workerCount -> {
-              states.put(
-                  name,
-                  new PartitionState(PartitionPhase.INDEXING, chargedRowCount, size.rowCount()));
-              task.scan().run(size, workerCount);
-              return true;
-            });
+        permit.acquirePermit();
+        runTask(task, size, permit, () -> states.put(name, new PartitionState(PartitionPhase.INDEXING, chargedRowCount, size.rowCount())));
       }
     } catch (SQLException failure) {
       throw BuildFailures.addPartitionName(name, failure);
-    } finally {
-      permits.release();
     }
     states.put(name, new PartitionState(PartitionPhase.READY, size.rowCount(), size.rowCount()));
     if (isComplete()) {
       completionListener.run();
     }
+  }
+
+  /**
+   * A concurrent build ends with a wait for every older snapshot of the database, such as that of
+   * an incoming partition's COPY. Its workers and its permit are free meanwhile.
+   */
+  private void runTask(Task task, PartitionSize size, Permit permit, Runnable startListener)
+      throws SQLException, InterruptedException {
+    long parallelRowCount = task.isParallel() ? size.rowCount() : 0;
+    BlockingQueue<Integer> admission = new ArrayBlockingQueue<>(1);
+    CountDownLatch finished = new CountDownLatch(1);
+    ParallelTasks.runTasks(
+        2,
+        index -> {
+          if (index == 0) {
+            int workerCount = admission.take();
+            startListener.run();
+            throttle.runIsolated(() -> task.scan().run(size, workerCount));
+            finished.countDown();
+          } else if (throttle.runTask(
+              Math.clamp(
+                  parallelRowCount / MAX_ROWS_PER_WORKER, 1, (throttle.getMaxWorkerCount() + 1) / 2),
+              computeWorkerShare(parallelRowCount),
+              workerCount -> {
+                admission.put(workerCount);
+                return awaitSnapshotWait(size.oid(), finished);
+              })) {
+            permit.yieldPermit();
+          }
+        });
+  }
+
+  /** Returns false if the task has {@code finished} instead. */
+  private boolean awaitSnapshotWait(long partitionOid, CountDownLatch finished)
+      throws InterruptedException {
+    while (!finished.await(WAIT_POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+      try {
+        if (connections.callWithConnection(
+            connection ->
+                Jdbc.queryOne(
+                    connection, QUERY_AWAITS_SNAPSHOTS, row -> row.getBoolean(1), partitionOid))) {
+          return true;
+        }
+      } catch (SQLException _) {
+        // A refused connection must not cancel the build, which reports a server's failure itself.
+      }
+    }
+    return false;
   }
 
   /**
