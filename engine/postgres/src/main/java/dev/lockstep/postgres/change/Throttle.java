@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,6 @@ public final class Throttle {
   }
 
   private static final double MIN_RATE_TO_GROWTH_RATIO = 6;
-  private static final Duration MAX_BURST_TIME = Duration.ofMillis(250);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(2);
   private static final Duration CONGESTION_POLL_INTERVAL = Duration.ofMillis(1);
@@ -54,13 +52,11 @@ public final class Throttle {
   private final HostScheduler host;
   private final BackendIsolation isolation;
   private final DiskGuard disk;
+  private final RowBudget rows;
   private final String requesterId = UUID.randomUUID().toString();
   private final ReentrantLock admissionQueue = new ReentrantLock(true);
-  private final ReentrantLock rateQueue = new ReentrantLock(true);
   private final ReentrantLock sampleLock = new ReentrantLock();
   private final AtomicInteger runningTaskCount = new AtomicInteger();
-  private final AtomicLong unchargedRowCount = new AtomicLong();
-  private volatile ChangeControls controls = ChangeControls.DEFAULT;
   private volatile @Nullable String waitReason;
   private volatile double minBytesPerSecond;
   private volatile long idleUntilNanos = System.nanoTime();
@@ -72,16 +68,29 @@ public final class Throttle {
   private volatile int workerLimit = 1;
   private volatile Optional<String> replicationDelay = Optional.empty();
 
-  // Guarded by rateQueue.
-  private double rowCredit;
-  private long lastCreditNanos = System.nanoTime();
-
   public Throttle(ShardEnvironment environment, ChangeConnections connections) {
+    this(environment, connections, new DiskGuard(environment, connections), null);
+  }
+
+  private Throttle(
+      ShardEnvironment environment,
+      ChangeConnections connections,
+      DiskGuard disk,
+      @Nullable RowBudget sharedRows) {
     this.environment = environment;
     this.connections = connections;
     this.host = environment.getHostScheduler();
     this.isolation = environment.getBackendIsolation();
-    this.disk = new DiskGuard(environment, connections);
+    this.disk = disk;
+    this.rows = sharedRows != null ? sharedRows : new RowBudget(disk);
+  }
+
+  /**
+   * Returns a throttle with the same controls, rate limit and disk guard, but its own queue and
+   * growth, so that its tasks can have priority over those of this one.
+   */
+  public Throttle createSibling() {
+    return new Throttle(environment, connections, disk, rows);
   }
 
   public DiskGuard getDiskGuard() {
@@ -89,12 +98,12 @@ public final class Throttle {
   }
 
   public void setControls(ChangeControls controls) {
-    this.controls = controls;
+    rows.setControls(controls);
   }
 
   /** Returns whether the operator or a full disk stops the bulk work. */
   public boolean isPaused() throws InterruptedException {
-    return controls.paused() || disk.findShortage(0).isPresent();
+    return rows.isPaused();
   }
 
   public int getMaxWorkerCount() {
@@ -103,10 +112,18 @@ public final class Throttle {
 
   /**
    * Reports how fast the partitions that are being built grow. Their capture costs clients until
-   * the build ends, so latency never slows a build to near that rate.
+   * the build ends, so latency never slows a build to near that rate, and fast growth gives it
+   * priority.
    */
   public void recordGrowth(double bytesPerSecond) {
     minBytesPerSecond = MIN_RATE_TO_GROWTH_RATIO * Math.max(0, bytesPerSecond);
+  }
+
+  /** Keeps the priority of an urgent build during its replay, which requests no admission. */
+  public void renewPriority() throws InterruptedException {
+    if (HostScheduler.isUrgent(createDemand())) {
+      requestGrant();
+    }
   }
 
   /** Returns the number of backends that may copy at once, as of the last {@link #sampleLoad}. */
@@ -116,8 +133,7 @@ public final class Throttle {
 
   /** Returns the number of rows that the rate limit permits in {@code duration}. */
   public double getRowBudget(Duration duration) {
-    long rate = controls.maxRowsPerSecond();
-    return rate == 0 ? Double.POSITIVE_INFINITY : rate * (duration.toNanos() / 1e9);
+    return rows.computeRowCount(duration);
   }
 
   /** Describes why no task is being admitted. */
@@ -127,25 +143,12 @@ public final class Throttle {
 
   /** Waits until the change is not paused and the rate limit permits {@code rowCount} more rows. */
   public void awaitRowBudget(long rowCount) throws InterruptedException {
-    rateQueue.lockInterruptibly();
-    try {
-      rowCredit = Math.min(rowCredit + collectRowCredit(), getRowBudget(MAX_BURST_TIME));
-      rowCredit -= (double) (rowCount + unchargedRowCount.getAndSet(0));
-      while (rowCredit < 0 || isPaused()) {
-        Thread.sleep(POLL_INTERVAL);
-        rowCredit += collectRowCredit();
-      }
-    } finally {
-      rateQueue.unlock();
-    }
+    rows.awaitRows(rowCount);
   }
 
   /** Charges the difference between a task's actual and estimated row count to the next task. */
   public void correctRowBudget(long rowCountDifference) {
-    // A limit that is set later does not apply to the rows that were copied without one.
-    if (controls.maxRowsPerSecond() > 0) {
-      unchargedRowCount.addAndGet(rowCountDifference);
-    }
+    rows.chargeLater(rowCountDifference);
   }
 
   /**
@@ -233,7 +236,9 @@ public final class Throttle {
       }
       waitReason = delay;
       if (delay == null) {
-        TimeUnit.NANOSECONDS.sleep(host.reserveCopyTime(current.computeCopyNanos(byteCount)));
+        TimeUnit.NANOSECONDS.sleep(
+            host.reserveCopyTime(
+                current.computeCopyNanos(byteCount), HostScheduler.isUrgent(createDemand())));
         while (isolation.isDiskCongested()) {
           Thread.sleep(CONGESTION_POLL_INTERVAL);
         }
@@ -244,12 +249,6 @@ public final class Throttle {
       Thread.sleep(POLL_INTERVAL);
     } while (System.nanoTime() - startNanos < timeout.toNanos());
     return false;
-  }
-
-  private double collectRowCredit() {
-    Duration elapsed = Duration.ofNanos(System.nanoTime() - lastCreditNanos);
-    lastCreditNanos += elapsed.toNanos();
-    return controls.paused() ? 0 : getRowBudget(elapsed);
   }
 
   private int acquireWorkers(int minWorkerCount, int usableWorkerCount)
@@ -298,7 +297,7 @@ public final class Throttle {
   }
 
   private @Nullable String findDelay(BulkGrant current) throws InterruptedException {
-    if (controls.paused()) {
+    if (rows.getControls().paused()) {
       return "the operator to resume the change";
     }
     Optional<String> delay = disk.findShortage(0).or(() -> replicationDelay);
@@ -350,8 +349,13 @@ public final class Throttle {
 
   /** The request also tells the standbys and the machine's other nodes that this one is working. */
   private BulkGrant requestGrant() throws InterruptedException {
-    boolean working = runningTaskCount.get() > 0 || System.nanoTime() - activeUntilNanos < 0;
-    var demand = new HostScheduler.Demand(requesterId, controls, minBytesPerSecond, working, null);
+    HostScheduler.Demand demand = createDemand();
     return environment.requestStandbyGrant(demand).limitTo(host.requestGrant(demand, true));
+  }
+
+  private HostScheduler.Demand createDemand() {
+    boolean working = runningTaskCount.get() > 0 || System.nanoTime() - activeUntilNanos < 0;
+    return new HostScheduler.Demand(
+        requesterId, rows.getControls(), minBytesPerSecond, working, null);
   }
 }

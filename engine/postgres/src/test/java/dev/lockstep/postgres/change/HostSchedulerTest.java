@@ -208,8 +208,35 @@ class HostSchedulerTest {
     assertThat(host.tryAcquireWorkers(8, 1, 8, 1, true)).isEqualTo(1);
     host.releaseWorkers(4);
     assertThat(host.tryAcquireWorkers(8, 1, 8, 1, false)).isEqualTo(3);
-    assertThat(host.reserveCopyTime(700)).isZero();
-    assertThat(host.reserveCopyTime(700)).isEqualTo(700);
+    assertThat(host.reserveCopyTime(700, false)).isZero();
+    assertThat(host.reserveCopyTime(700, false)).isEqualTo(700);
+  }
+
+  @Test
+  void urgentChunkWaitsOnlyForOtherUrgentChunks() {
+    assertThat(host.reserveCopyTime(700, false)).isZero();
+    assertThat(host.reserveCopyTime(100, true)).isZero();
+    assertThat(host.reserveCopyTime(100, true)).isEqualTo(100);
+    assertThat(host.reserveCopyTime(700, false)).isEqualTo(900);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void otherWorkYieldsWhileAGrowingPartitionIsBuilt(boolean urgentIsLocal, boolean otherIsLocal) {
+    Demand urgent = new Demand("urgent", ChangeControls.DEFAULT, 40 << 20, true, null);
+    assertThat(host.requestGrant(DEFAULT_DEMAND, otherIsLocal)).isEqualTo(BulkGrant.UNLIMITED);
+
+    assertThat(host.requestGrant(urgent, urgentIsLocal)).isEqualTo(BulkGrant.UNLIMITED);
+    assertThat(host.requestGrant(DEFAULT_DEMAND, otherIsLocal)).isEqualTo(BulkGrant.ONE_WORKER);
+
+    clockNanos.addAndGet(Duration.ofSeconds(4).toNanos());
+    assertThat(host.requestGrant(DEFAULT_DEMAND, otherIsLocal)).isEqualTo(BulkGrant.UNLIMITED);
+  }
+
+  @Test
+  void slowlyGrowingPartitionHasNoPriority() {
+    host.requestGrant(new Demand("growing", ChangeControls.DEFAULT, 1 << 20, true, null), true);
+    assertThat(host.requestGrant(DEFAULT_DEMAND, true)).isEqualTo(BulkGrant.UNLIMITED);
   }
 
   @Test

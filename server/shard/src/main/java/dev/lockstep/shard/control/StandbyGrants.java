@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class StandbyGrants {
   record Reply(BulkGrant grant, double writesPerSecond) {}
 
-  private record Standby(String nodeName, int shardId) {}
+  /** An urgent demand gets another grant than the rest of its shard's bulk work. */
+  private record Standby(String nodeName, int shardId, boolean urgent) {}
 
   private static final RpcMethod<Demand, Reply> REQUEST_GRANT =
       new RpcMethod<>("RequestBulkGrant", Demand.class, Reply.class, Set.of(NodeRole.SHARD));
@@ -60,11 +61,14 @@ final class StandbyGrants {
 
   /** Returns the least grant of the other nodes of {@code shardId}, and requests newer ones. */
   BulkGrant requestGrant(int shardId, Demand demand) throws InterruptedException {
+    boolean urgent = HostScheduler.isUrgent(demand);
     List<Peer> standbys =
         context.cluster().getReplicas(shardId).stream()
             .map(NodeConfig::name)
             .filter(name -> !name.equals(context.node().name()))
-            .map(name -> peers.computeIfAbsent(new Standby(name, shardId), _ -> new Peer(name)))
+            .map(
+                name ->
+                    peers.computeIfAbsent(new Standby(name, shardId, urgent), _ -> new Peer(name)))
             .toList();
     standbys.forEach(peer -> peer.sendRequestIfDue(demand.withShardId(shardId)));
     BulkGrant grant = BulkGrant.UNLIMITED;

@@ -2,19 +2,13 @@ package dev.lockstep.postgres.change.inplace;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.ChangeConnections;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
+import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.build.context.BuildFailures;
-import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
 import java.sql.SQLException;
@@ -24,11 +18,16 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the index builds and validation scans of every partition, largest first, as fast as the
@@ -109,7 +108,11 @@ final class IndexScheduler {
   private final Map<String, Build> builds = new HashMap<>();
   private final Map<String, PartitionState> states = new ConcurrentHashMap<>();
 
-  IndexScheduler(Throttle throttle, ChangeConnections connections, BuildFailures failures, Runnable completionListener) {
+  IndexScheduler(
+      Throttle throttle,
+      ChangeConnections connections,
+      BuildFailures failures,
+      Runnable completionListener) {
     this.connections = connections;
     this.throttle = throttle;
     this.failures = failures;
@@ -177,7 +180,14 @@ final class IndexScheduler {
       long chargedRowCount = awaitRateLimit(name, size.rowCount());
       for (Task task : missing) {
         permit.acquirePermit();
-        runTask(task, size, permit, () -> states.put(name, new PartitionState(PartitionPhase.INDEXING, chargedRowCount, size.rowCount())));
+        runTask(
+            task,
+            size,
+            permit,
+            () ->
+                states.put(
+                    name,
+                    new PartitionState(PartitionPhase.INDEXING, chargedRowCount, size.rowCount())));
       }
     } catch (SQLException failure) {
       throw BuildFailures.addPartitionName(name, failure);
@@ -207,7 +217,9 @@ final class IndexScheduler {
             finished.countDown();
           } else if (throttle.runTask(
               Math.clamp(
-                  parallelRowCount / MAX_ROWS_PER_WORKER, 1, (throttle.getMaxWorkerCount() + 1) / 2),
+                  parallelRowCount / MAX_ROWS_PER_WORKER,
+                  1,
+                  (throttle.getMaxWorkerCount() + 1) / 2),
               computeWorkerShare(parallelRowCount),
               workerCount -> {
                 admission.put(workerCount);

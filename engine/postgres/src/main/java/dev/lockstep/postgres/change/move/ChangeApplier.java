@@ -4,9 +4,6 @@ import static dev.lockstep.core.Sql.joinIdentifiers;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
@@ -15,9 +12,12 @@ import dev.lockstep.postgres.change.build.copy.BinaryCopy;
 import dev.lockstep.postgres.change.build.replay.ReplayStatements;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the rows of {@link SourcePartition#buildChangeQuery} to an incoming partition. Doing so

@@ -8,6 +8,7 @@ import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Move;
+import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
@@ -45,7 +46,8 @@ public final class MoveTargetChange implements ChangeExecution {
 
   private static final Duration CONNECTION_CLOSE_INTERVAL = Duration.ofMillis(100);
 
-  private record RunningBuild(IncomingBuild build, Thread thread) {}
+  private record RunningBuild(
+      IncomingBuild build, Thread thread, Throttle throttle, GrowthMonitor growth) {}
 
   private final ChangeExecution local;
   private final Intent intent;
@@ -54,6 +56,7 @@ public final class MoveTargetChange implements ChangeExecution {
   private final ChangeConnections connections;
   private final Map<Integer, SourceServers> sources = new HashMap<>();
   private final Semaphore readPermits = new Semaphore(MAX_READ_COUNT, true);
+  private final Semaphore urgentReadPermits = new Semaphore(MAX_READ_COUNT, true);
   private final Path spoolDirectory;
   private final Throttle throttle;
   private final BooleanSupplier replicationConfirmation;
@@ -145,45 +148,72 @@ public final class MoveTargetChange implements ChangeExecution {
     MoveTemplate template = connections.callWithConnection(state::readTemplate);
     try {
       for (Move move : moves) {
-        SourcePartition source = new SourcePartition(createRowSource(move), layout, move, template);
-        IncomingBuild build =
-            new IncomingBuild(
-                new IncomingContext(
-                    source, state, connections, throttle, spoolDirectory, replicationConfirmation));
-        builds.put(
-            move.newPartitionId(),
-            new RunningBuild(
-                build,
-                Thread.ofVirtual()
-                    .name("build-" + move.partition().name())
-                    .start(() -> failures.runWithRetries(build::buildPartition))));
+        builds.put(move.newPartitionId(), startPartition(move, template));
       }
       while (failures.getPermanentFailure() == null) {
-        Thread.sleep(Duration.ofSeconds(1));
+        Thread.sleep(GrowthMonitor.SAMPLE_INTERVAL);
         stopBuildsExcept(moves);
         throttle.getDiskGuard().checkReserve();
-        throttle.recordGrowth(
-            builds.values().stream().mapToDouble(running -> running.build().getGrowthRate()).sum());
+        recordGrowth();
       }
     } finally {
       stopBuildsExcept(List.of());
     }
   }
 
-  /** The plan lists a source's busiest partition first. */
+  private RunningBuild startPartition(Move move, MoveTemplate template) {
+    SourcePartition source = new SourcePartition(createRowSource(move), layout, move, template);
+    Throttle buildThrottle = isBusiest(move) ? throttle.createSibling() : throttle;
+    IncomingBuild build =
+        new IncomingBuild(
+            new IncomingContext(
+                source,
+                state,
+                connections,
+                buildThrottle,
+                spoolDirectory,
+                replicationConfirmation));
+    GrowthMonitor growth =
+        new GrowthMonitor(source, () -> build.getState().phase() != PartitionPhase.READY);
+    growth.start();
+    Thread thread =
+        Thread.ofVirtual()
+            .name("build-" + move.partition().name())
+            .start(() -> failures.runWithRetries(build::buildPartition));
+    return new RunningBuild(build, thread, buildThrottle, growth);
+  }
+
+  private void recordGrowth() throws InterruptedException {
+    Map<Throttle, Double> rates = new HashMap<>();
+    builds
+        .values()
+        .forEach(
+            running -> rates.merge(running.throttle(), running.growth().getRate(), Double::sum));
+    for (Map.Entry<Throttle, Double> rate : rates.entrySet()) {
+      rate.getKey().recordGrowth(rate.getValue());
+      rate.getKey().renewPriority();
+    }
+  }
+
   private RemoteRowSource createRowSource(Move move) {
     List<Move> sourceMoves = intent.plan().listMoves(move.getSourceShardId());
     return new RemoteRowSource(
         requireNonNull(sources.get(move.getSourceShardId())),
         layout.qualifyLive(move.partition().name()),
-        readPermits,
+        isBusiest(move) ? urgentReadPermits : readPermits,
         Math.max(1, sourceMoves.size()),
-        sourceMoves.indexOf(move) <= 0);
+        isBusiest(move));
+  }
+
+  /** The plan lists a source's busiest partition first. */
+  private boolean isBusiest(Move move) {
+    return intent.plan().listMoves(move.getSourceShardId()).indexOf(move) <= 0;
   }
 
   private void stopBuildsExcept(List<Move> retained) {
     Map<Long, RunningBuild> stopped = new HashMap<>(builds);
     retained.forEach(move -> stopped.remove(move.newPartitionId()));
+    stopped.values().forEach(running -> running.growth().close());
     ParallelTasks.stopThreads(stopped.values().stream().map(RunningBuild::thread).toList());
   }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * its copy rate, and that of the primaries which feed its standbys. It follows the write latency of
  * its own primaries, and shares the processors with the other nodes of its machine. Thread-safe.
  * See journal/host-scheduler.md.
+ *
+ * <p>Every delay enlarges the build of a partition that grows quickly. While the host has such an
+ * urgent demand, all others get an eighth of its workers. See journal/urgent-builds.md.
  */
 public final class HostScheduler {
   /**
@@ -52,6 +55,11 @@ public final class HostScheduler {
   /** Leaves as many to the second index of a partition. */
   private static final int MAX_PARALLEL_WORKERS_PER_TASK = 4;
 
+  /** The minimum copy rate of a build that grows by 1 MiB/s, or about 6,000 rows/s. */
+  private static final double URGENT_BYTES_PER_SECOND = 6 << 20;
+
+  private static final double YIELDING_LEVEL_PER_WORKER = 1.0 / 8;
+
   private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(3);
 
   /** A paused change sends no request. */
@@ -66,6 +74,7 @@ public final class HostScheduler {
   private @Nullable LatencyController controller;
   private long lastSampleNanos;
   private long nextChunkNanos;
+  private long nextUrgentChunkNanos;
   private int busyWorkerCount;
   private int replayWorkerCount;
   private int runningTaskCount;
@@ -83,6 +92,14 @@ public final class HostScheduler {
     this.machine = machine;
     this.clock = clock;
     this.nextChunkNanos = clock.getAsLong();
+    this.nextUrgentChunkNanos = nextChunkNanos;
+  }
+
+  /** Returns whether {@code demand} has priority. Under a rate limit it could not use that. */
+  public static boolean isUrgent(Demand demand) {
+    return demand.minBytesPerSecond() >= URGENT_BYTES_PER_SECOND
+        && !demand.controls().paused()
+        && demand.controls().maxRowsPerSecond() == 0;
   }
 
   public void addMonitor(int shardId, WriteLatencyMonitor monitor) {
@@ -124,7 +141,15 @@ public final class HostScheduler {
       requesters.values().removeIf(requester -> isOlder(requester, REQUESTER_TIMEOUT));
       recordSample(controller, elapsed);
     }
-    return controller.getGrant();
+    boolean yields =
+        !isUrgent(demand)
+            && listActiveRequesters().stream().anyMatch(other -> isUrgent(other.demand()));
+    return controller
+        .getGrant()
+        .limitTo(
+            yields
+                ? new BulkGrant(Math.max(1, maxWorkerCount * YIELDING_LEVEL_PER_WORKER))
+                : BulkGrant.UNLIMITED);
   }
 
   private void recordSample(LatencyController current, Duration elapsed) {
@@ -166,11 +191,17 @@ public final class HostScheduler {
     return machine.isWaiting();
   }
 
-  /** Reserves {@code copyNanos} of the host's copy time, and returns the delay until they start. */
-  public synchronized long reserveCopyTime(long copyNanos) {
+  /**
+   * Reserves {@code copyNanos} of the host's copy time, and returns the delay until they start. An
+   * {@code urgent} chunk waits only for other urgent ones.
+   */
+  public synchronized long reserveCopyTime(long copyNanos, boolean urgent) {
     long nowNanos = clock.getAsLong();
-    long delayNanos = Math.max(0, nextChunkNanos - nowNanos);
-    nextChunkNanos = nowNanos + delayNanos + copyNanos;
+    long delayNanos = Math.max(0, (urgent ? nextUrgentChunkNanos : nextChunkNanos) - nowNanos);
+    nextChunkNanos = nowNanos + Math.max(0, nextChunkNanos - nowNanos) + copyNanos;
+    if (urgent) {
+      nextUrgentChunkNanos = nowNanos + delayNanos + copyNanos;
+    }
     machine.publishChunk();
     return delayNanos;
   }

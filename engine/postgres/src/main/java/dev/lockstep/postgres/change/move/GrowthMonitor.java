@@ -1,0 +1,84 @@
+package dev.lockstep.postgres.change.move;
+
+import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.postgres.Jdbc;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
+
+/** Measures how fast a moving partition grows on its source, while it is being built. */
+final class GrowthMonitor implements AutoCloseable {
+  static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+
+  /** PostgreSQL extends a heap by up to 4 MiB at once, so the rate needs several seconds. */
+  private static final int MAX_SAMPLE_COUNT = 16;
+
+  private record Sample(long nanos, long byteCount) {}
+
+  private final SourcePartition source;
+  private final BooleanSupplier isBuilding;
+  private final PeriodicTask task = new PeriodicTask("growth", SAMPLE_INTERVAL, this::sampleSize);
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private volatile double bytesPerSecond;
+  private volatile boolean closed;
+
+  GrowthMonitor(SourcePartition source, BooleanSupplier isBuilding) {
+    this.source = source;
+    this.isBuilding = isBuilding;
+  }
+
+  void start() {
+    task.start();
+  }
+
+  /** Returns bytes per second, or 0 if the build has ended or the source does not answer. */
+  double getRate() {
+    return !closed && isBuilding.getAsBoolean() ? bytesPerSecond : 0;
+  }
+
+  private void sampleSize() throws InterruptedException {
+    if (!isBuilding.getAsBoolean()) {
+      discardSamples();
+      return;
+    }
+    try {
+      samples.addLast(readSample());
+    } catch (SQLException _) {
+      // The build reports the failures of its source.
+      discardSamples();
+      return;
+    }
+    if (samples.size() > MAX_SAMPLE_COUNT) {
+      samples.removeFirst();
+    }
+    if (samples.size() > 1) {
+      long grownBytes = samples.getLast().byteCount() - samples.getFirst().byteCount();
+      bytesPerSecond = grownBytes * 1e9 / (samples.getLast().nanos() - samples.getFirst().nanos());
+    }
+  }
+
+  private void discardSamples() {
+    samples.clear();
+    bytesPerSecond = 0;
+  }
+
+  private Sample readSample() throws SQLException, InterruptedException {
+    return source
+        .getPrimary()
+        .callWithConnection(
+            connection ->
+                Jdbc.queryOne(
+                    connection,
+                    "SELECT pg_relation_size(?::regclass)",
+                    row -> new Sample(System.nanoTime(), row.getLong(1)),
+                    source.getTable()));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    task.close();
+  }
+}
