@@ -56,8 +56,7 @@ public record Change(
 
   /** Returns the statements that were submitted under this change's id. */
   public List<String> listSubmittedStatements() {
-    ChangeGroup group = plan.group();
-    return group == null ? plan.statements() : group.statements();
+    return ChangeGroup.listSubmittedStatements(plan);
   }
 
   public Change withPlan(ChangePlan newPlan) {

@@ -31,6 +31,12 @@ public record ChangeGroup(List<String> changeIds, List<String> statements) {
             .values());
   }
 
+  /** Returns the statements that were submitted under the id of the change with {@code plan}. */
+  public static List<String> listSubmittedStatements(ChangePlan plan) {
+    ChangeGroup group = plan.group();
+    return group == null ? plan.statements() : group.statements();
+  }
+
   public static List<String> createChangeIds(String groupId, int tableCount) {
     return IntStream.rangeClosed(1, tableCount)
         .mapToObj(number -> number == 1 ? groupId : groupId + "#" + number)

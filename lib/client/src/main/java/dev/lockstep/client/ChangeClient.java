@@ -18,6 +18,7 @@ import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
@@ -26,8 +27,10 @@ import dev.lockstep.sql.query.NameResolver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -58,12 +61,35 @@ public final class ChangeClient {
     this.preflight = new ChangePreflight(cache, new ShardClient(rpc, cache), rpc);
   }
 
-  /** Validates a change and runs its preflight checks, without submitting it. */
-  public ChangePreview previewChange(ChangeRequest request) throws InterruptedException {
-    Table table = request.resolveTable(cache.refreshCatalog());
-    checkNoRunningChange(table);
-    NameResolver.checkConverged(table);
-    return preflight.previewChange(table, request);
+  /** Validates a change and runs the preflight checks of each table, without submitting it. */
+  public List<ChangePreview> previewChange(ChangeRequest request) throws InterruptedException {
+    List<TableStatements.Member> members =
+        TableStatements.assignStatements(cache.refreshCatalog(), request.statements());
+    for (TableStatements.Member member : members) {
+      checkNoRunningChange(member.table());
+      NameResolver.checkConverged(member.table());
+    }
+    if (members.size() > 1 && preflight.shards().hasOutdatedNode(NodeHealth::supportsGroups)) {
+      throw SqlException.createUnsupported(
+          "a change cannot modify several tables while a node runs an earlier release",
+          "Upgrade every node first, or submit one change per table.");
+    }
+    List<ChangePreview> previews = preflight.previewMembers(members, request);
+    checkDistinctIndexNames(previews);
+    return previews;
+  }
+
+  /** The submission checks this too, but a dry run submits nothing. */
+  private static void checkDistinctIndexNames(List<ChangePreview> previews) {
+    Set<String> names = new HashSet<>();
+    for (ChangePreview preview : previews) {
+      for (TableSchema.Index index : preview.plan().resultingSchema().indexes()) {
+        if (!names.add(index.name())) {
+          throw new SqlException(
+              SqlState.DUPLICATE_TABLE, "relation \"" + index.name() + "\" already exists", null);
+        }
+      }
+    }
   }
 
   public DryRunClient createDryRun(ChangePreview preview, Duration shardTimeout) {
@@ -79,7 +105,8 @@ public final class ChangeClient {
       if (isConflicting.test(change)) {
         throw new SqlException(
             RejectionCode.CHANGE_IN_PROGRESS.getSqlState(),
-            "change %s is running on table \"%s\"".formatted(change.changeId(), change.tableName()),
+            "change %s is running on table \"%s\""
+                .formatted(change.findGroupId(), change.tableName()),
             "Wait for it to end, or cancel it.");
       }
     }
@@ -93,18 +120,19 @@ public final class ChangeClient {
    */
   public Change submitChange(ChangeRequest request, Runnable beforeSubmit)
       throws InterruptedException {
-    ChangeCommand.Submit submission = prepareChange(request);
+    ChangeCommand submission = prepareChange(request);
     beforeSubmit.run();
     return submitPreparedChange(submission);
   }
 
   /** Validates and plans {@code request} without an effect, so a caller may abandon this call. */
-  public ChangeCommand.Submit prepareChange(ChangeRequest request) throws InterruptedException {
-    Optional<ChangeCommand.Submit> repeated = findRepeatedSubmission(request);
+  public ChangeCommand prepareChange(ChangeRequest request) throws InterruptedException {
+    Optional<ChangeCommand> repeated = findRepeatedSubmission(request);
     try {
       return repeated.isPresent()
           ? repeated.get()
-          : prepareSubmission(request.changeId(), request.options(), previewChange(request));
+          : prepareSubmission(
+              request.changeId(), request.statements(), request.options(), previewChange(request));
     } catch (SqlException refusal) {
       // A concurrent request with the same id can be the cause of the refusal.
       return findRepeatedSubmission(request).orElseThrow(() -> refusal);
@@ -112,7 +140,7 @@ public final class ChangeClient {
   }
 
   /** Submits a result of {@link #prepareChange}. */
-  public Change submitPreparedChange(ChangeCommand.Submit submission) throws InterruptedException {
+  public Change submitPreparedChange(ChangeCommand submission) throws InterruptedException {
     return executeCommand(submission, DEFAULT_QUORUM_TIMEOUT);
   }
 
@@ -130,11 +158,10 @@ public final class ChangeClient {
                     new IllegalStateException(
                         "another command has converged or released table \"" + tableName + "\""));
     checkNoRunningChange(table);
-    ChangeCommand.Submit submission =
+    ChangePreview preview = preflight.previewConvergence(table, changeId, scripts);
+    ChangeCommand submission =
         prepareSubmission(
-            changeId,
-            ChangeOptions.DEFAULT,
-            preflight.previewConvergence(table, changeId, scripts));
+            changeId, preview.plan().statements(), ChangeOptions.DEFAULT, List.of(preview));
     beforeSubmit.run();
     executeCommand(submission, DEFAULT_QUORUM_TIMEOUT);
   }
@@ -232,25 +259,21 @@ public final class ChangeClient {
         .planRebalance(cache.refreshTopology().membership(), evacuatedShardIds);
   }
 
-  private Optional<ChangeCommand.Submit> findRepeatedSubmission(ChangeRequest request) {
+  private Optional<ChangeCommand> findRepeatedSubmission(ChangeRequest request) {
     return metadata
         .query(new Query.GetChange(request.changeId()), DEFAULT_QUORUM_TIMEOUT)
         .findFirst()
         .map(
             change -> {
               if (change.tableId() != 0
-                  && !change.plan().statements().equals(request.statements())) {
+                  && !change.listSubmittedStatements().equals(request.statements())) {
                 throw new SqlException(
                     RejectionCode.DUPLICATE_CHANGE_ID.getSqlState(),
                     "change id " + request.changeId() + " was already used for other statements",
                     null);
               }
-              return createSubmission(
-                  request.changeId(),
-                  request.options(),
-                  change.tableId(),
-                  change.sourceVersion(),
-                  change.plan());
+              return new ChangeCommand.ResolveStatus(
+                  request.changeId(), System.currentTimeMillis());
             });
   }
 
@@ -262,22 +285,35 @@ public final class ChangeClient {
     }
   }
 
-  private static ChangeCommand.Submit prepareSubmission(
-      String changeId, ChangeOptions requested, ChangePreview preview) {
-    checkDiskSpace(preview);
-    Table table = preview.table();
+  private static ChangeCommand prepareSubmission(
+      String changeId,
+      List<String> statements,
+      ChangeOptions requested,
+      List<ChangePreview> previews) {
+    ChangePreview first = previews.getFirst();
+    checkDiskSpace(first);
+    // A shard measures the writes of all its tables together.
     ChangeOptions options =
         requested.withLatencyBudget(
             LatencyBudget.deriveBudget(
-                requested.controls().latencyBudget(), preview.writeRatesByLatency()));
-    return createSubmission(
-        changeId, options, table.tableId(), table.schemaVersion(), preview.plan());
-  }
-
-  private static ChangeCommand.Submit createSubmission(
-      String changeId, ChangeOptions options, long tableId, long sourceVersion, ChangePlan plan) {
-    return new ChangeCommand.Submit(
-        changeId, tableId, sourceVersion, plan, options, System.currentTimeMillis());
+                requested.controls().latencyBudget(), first.writeRatesByLatency()));
+    long timestampMillis = System.currentTimeMillis();
+    if (previews.size() == 1) {
+      Table table = first.table();
+      return new ChangeCommand.Submit(
+          changeId, table.tableId(), table.schemaVersion(), first.plan(), options, timestampMillis);
+    }
+    return new ChangeCommand.SubmitGroup(
+        changeId,
+        statements,
+        previews.stream()
+            .map(
+                preview ->
+                    new ChangeCommand.SubmitGroup.Member(
+                        preview.table().tableId(), preview.table().schemaVersion(), preview.plan()))
+            .toList(),
+        options,
+        timestampMillis);
   }
 
   /** Applies a control command and returns the resulting status. */
@@ -329,15 +365,15 @@ public final class ChangeClient {
                 rpc.getCluster().getNodes(NodeRole.SHARD), NodeHealth.METHOD, "", PROGRESS_TIMEOUT)
             .stream()
             .flatMap(health -> health.blocked().stream())
-            .filter(blocked -> blocked.changeId().equals(status.id()))
+            .filter(blocked -> status.listMemberIds().contains(blocked.changeId()))
             .toList());
   }
 
   /** Returns the newest {@code limit} changes, newest first. */
   public List<ChangeStatus> listChanges(int limit) throws InterruptedException {
     List<ChangeStatus> statuses = new ArrayList<>();
-    for (Change change : metadata.query(new Query.ListChanges(limit)).changes()) {
-      statuses.add(describeChange(finishCommit(change, MetadataClient.DEFAULT_TIMEOUT)));
+    for (List<Change> members : metadata.query(new Query.ListChanges(limit)).listGroups()) {
+      statuses.add(describeGroup(finishCommit(members, MetadataClient.DEFAULT_TIMEOUT)));
     }
     return statuses;
   }
@@ -373,13 +409,13 @@ public final class ChangeClient {
 
   private ChangeStatus readStatus(String changeId, Duration timeout) throws InterruptedException {
     try {
-      var resolve = new ChangeCommand.ResolveStatus(changeId, System.currentTimeMillis());
-      Change change =
-          metadata
-              .query(new Query.GetChange(changeId), timeout)
-              .findFirst()
-              .orElseGet(() -> executeCommand(resolve, timeout));
-      return describeChange(finishCommit(change, timeout));
+      List<Change> members = readMembers(changeId, timeout);
+      if (members.isEmpty()) {
+        executeCommand(
+            new ChangeCommand.ResolveStatus(changeId, System.currentTimeMillis()), timeout);
+        members = readMembers(changeId, timeout);
+      }
+      return describeGroup(finishCommit(members, timeout));
     } catch (MetadataUnavailableException failure) {
       return ChangeStatus.ofUnknown(changeId, failure);
     }
@@ -389,27 +425,42 @@ public final class ChangeClient {
    * Waits for a coordinator to finish a change whose decision is COMMIT. Once every serving lease
    * from before the decision has expired, the client finishes it.
    */
-  private Change finishCommit(Change decided, Duration timeout) throws InterruptedException {
+  private List<Change> finishCommit(List<Change> decided, Duration timeout)
+      throws InterruptedException {
     long deadline =
         System.nanoTime()
             + Duration.ofMillis(ProtocolTimeouts.SERVING_LEASE_EXPIRY_MILLIS).toNanos();
-    Change change = decided;
-    while (change.state() == ChangeState.RUNNING && change.hasOutcome(Outcome.COMMIT)) {
+    String changeId = decided.getFirst().changeId();
+    List<Change> members = decided;
+    while (members.getFirst().state() == ChangeState.RUNNING
+        && members.getFirst().hasOutcome(Outcome.COMMIT)) {
       if (System.nanoTime() - deadline >= 0) {
-        return executeCommand(
-            new ChangeCommand.Finish(change.changeId(), System.currentTimeMillis()), timeout);
+        executeCommand(new ChangeCommand.Finish(changeId, System.currentTimeMillis()), timeout);
+      } else {
+        Thread.sleep(MIN_POLL_MILLIS);
       }
-      Thread.sleep(MIN_POLL_MILLIS);
-      change =
-          metadata.query(new Query.GetChange(change.changeId()), timeout).findFirst().orElseThrow();
+      members = readMembers(changeId, timeout);
     }
-    return change;
+    return members;
   }
 
-  private ChangeStatus describeChange(Change change) {
+  private List<Change> readMembers(String changeId, Duration timeout) {
+    return metadata.query(new Query.GetChange(changeId), timeout).changes();
+  }
+
+  /** Returns the status of the whole group of {@code change}. */
+  public ChangeStatus describeChange(Change change) {
+    return describeGroup(
+        change.plan().group() == null
+            ? List.of(change)
+            : readMembers(change.changeId(), DEFAULT_QUORUM_TIMEOUT));
+  }
+
+  private ChangeStatus describeGroup(List<Change> members) {
+    Change first = members.getFirst();
     return ChangeStatus.of(
-        change,
-        change.state() == ChangeState.RUNNING ? readProgress(change.changeId(), false) : null);
+        members,
+        first.state() == ChangeState.RUNNING ? readProgress(first.changeId(), false) : null);
   }
 
   /** Returns the progress of a running change, or null if no coordinator reports it. */

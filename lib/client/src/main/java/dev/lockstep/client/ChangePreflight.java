@@ -33,7 +33,30 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
   private static final Duration ESTIMATE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_PLANNING_SHARD_COUNT = 4;
 
-  ChangePreview previewChange(Table table, ChangeRequest request) throws InterruptedException {
+  /** Returns one preview per table. Each has the disk space that all of them need. */
+  List<ChangePreview> previewMembers(List<TableStatements.Member> members, ChangeRequest request)
+      throws InterruptedException {
+    List<ChangePreview> previews = new ArrayList<>();
+    Map<String, NodeDisk> disksByNode = new LinkedHashMap<>();
+    Map<String, String> timeSettings =
+        members.size() == 1 ? Map.of() : ChangePlan.getTimeSettings(Map.of());
+    for (TableStatements.Member member : members) {
+      ChangePreview preview =
+          previewChange(member.table(), request.withStatements(member.statements(), timeSettings));
+      previews.add(preview);
+      preview.nodes().forEach(disk -> disksByNode.merge(disk.node(), disk, NodeDisk::addDemand));
+      // As in one transaction, now() has one value for all tables.
+      if (preview.plan().constants().containsKey(ChangePlan.TIME_KEY)) {
+        timeSettings = ChangePlan.getTimeSettings(preview.plan().constants());
+      }
+    }
+    return previews.stream()
+        .map(preview -> preview.withNodes(List.copyOf(disksByNode.values())))
+        .toList();
+  }
+
+  private ChangePreview previewChange(Table table, ChangeRequest request)
+      throws InterruptedException {
     Topology topology = cache.refreshTopology();
     Thread.startVirtualThread(
         () ->

@@ -20,6 +20,11 @@ public record ChangePreview(
     List<Integer> unreachableShardIds,
     List<NodeDisk> nodes,
     @JsonIgnore List<Map<Long, Double>> writeRatesByLatency) {
+  ChangePreview withNodes(List<NodeDisk> newNodes) {
+    return new ChangePreview(
+        table, plan, estimates, unreachableShardIds, newNodes, writeRatesByLatency);
+  }
+
   /**
    * The additional space for all replicas on a node, with WAL and sort files, the space that must
    * remain free besides, and the node's free space.
@@ -27,6 +32,14 @@ public record ChangePreview(
   public record NodeDisk(String node, long extraBytes, long reserveBytes, long freeBytes) {
     public boolean isSufficient() {
       return extraBytes + reserveBytes <= freeBytes;
+    }
+
+    NodeDisk addDemand(NodeDisk other) {
+      return new NodeDisk(
+          node,
+          extraBytes + other.extraBytes,
+          Math.max(reserveBytes, other.reserveBytes),
+          Math.min(freeBytes, other.freeBytes));
     }
 
     public String describeShortage() {

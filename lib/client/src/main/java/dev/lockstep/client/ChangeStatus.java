@@ -3,6 +3,7 @@ package dev.lockstep.client;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a client is told about a change. In state UNKNOWN, only the id and the reason are known.
  *
+ * @param table the names in {@code tables}, separated by commas
+ * @param strategy COPY if any table is copied
  * @param percent that of the slowest shard; a lower bound unless {@link #isPercentKnown}
  * @param reason the cause of the state ABORTED or UNKNOWN
  * @param waitingFor what a running change needs for its next transition
@@ -42,7 +45,8 @@ public record ChangeStatus(
     @Nullable ChangeProgress progress,
     List<TimelineEvent> events,
     @OptionalField List<BlockedOperation> blocked,
-    @OptionalField List<MoveSummary> moves) {
+    @OptionalField List<MoveSummary> moves,
+    @OptionalField List<String> tables) {
 
   /** Returns the status UNKNOWN; {@code changeId} is null if the newest change was requested. */
   public static ChangeStatus ofUnknown(
@@ -64,31 +68,42 @@ public record ChangeStatus(
         null,
         List.of(),
         List.of(),
+        List.of(),
         List.of());
   }
 
-  public static ChangeStatus of(Change change, @Nullable ChangeProgress progress) {
+  /** {@code members} are the changes of one group, in its order. */
+  public static ChangeStatus of(List<Change> members, @Nullable ChangeProgress progress) {
+    Change change = members.getFirst();
+    List<String> tables =
+        members.stream().filter(member -> member.tableId() != 0).map(Change::tableName).toList();
+    boolean copies = members.stream().anyMatch(member -> member.plan().strategy() == Strategy.COPY);
     Decision decision = change.decision();
     boolean isTombstone = change.tableId() == 0;
     String waitingFor = progress == null ? "a coordinator" : progress.waitingFor();
     return new ChangeStatus(
         change.changeId(),
-        isTombstone ? null : change.tableName(),
+        isTombstone ? null : String.join(", ", tables),
         change.state(),
         change.phase().name(),
         change.hasOutcome(Outcome.COMMIT) ? 100 : progress == null ? 0 : progress.percent(),
         change.epoch(),
         change.reason(),
         change.state() == ChangeState.RUNNING ? waitingFor : null,
-        isTombstone ? null : change.plan().strategy(),
-        change.plan().statements(),
+        isTombstone ? null : copies ? Strategy.COPY : change.plan().strategy(),
+        change.listSubmittedStatements(),
         Instant.ofEpochMilli(change.events().getFirst().timestampMillis()).toString(),
         decision == null ? null : Instant.ofEpochMilli(decision.timestampMillis()).toString(),
         change.controls(),
         progress,
         change.events(),
         List.of(),
-        MoveSummary.listMoves(change.plan()));
+        members.stream().flatMap(member -> MoveSummary.listMoves(member.plan()).stream()).toList(),
+        tables);
+  }
+
+  List<String> listMemberIds() {
+    return id == null ? List.of() : ChangeGroup.createChangeIds(id, tables.size());
   }
 
   ChangeStatus withPercent(double newPercent) {
@@ -113,7 +128,8 @@ public record ChangeStatus(
         progress,
         events,
         newBlocked,
-        moves);
+        moves,
+        tables);
   }
 
   public boolean isPercentKnown() {

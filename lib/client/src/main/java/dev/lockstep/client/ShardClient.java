@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Calls the idempotent {@link ShardMethods} on a shard's current primary. Thread-safe. */
@@ -78,14 +79,11 @@ public final class ShardClient {
     return primary;
   }
 
-  /**
-   * Returns whether a node of any role answers that it runs a release without moves and discrete
-   * keys.
-   */
-  public boolean hasOutdatedNode() {
+  /** Returns whether a node of any role answers that it runs a release without a feature. */
+  public boolean hasOutdatedNode(Predicate<NodeHealth> supportsFeature) {
     return !rpc
         .collectReplies(rpc.getCluster().nodes(), NodeHealth.METHOD, "", HEALTH_TIMEOUT)
         .stream()
-        .allMatch(NodeHealth::supportsMoves);
+        .allMatch(supportsFeature);
   }
 }

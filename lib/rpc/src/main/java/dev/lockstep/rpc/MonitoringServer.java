@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.lockstep.common.Json;
 import dev.lockstep.common.Release;
+import dev.lockstep.core.metadata.MetadataSnapshot;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -31,7 +32,8 @@ public final class MonitoringServer implements AutoCloseable {
                     ? source.listBlockedOperations()
                     : List.of(),
                 Runtime.getRuntime().availableProcessors(),
-                Release.VERSION);
+                Release.VERSION,
+                MetadataSnapshot.FORMAT_VERSION);
     server = HttpServer.create(context.node().getBindAddress(context.node().getHttpPort()), 0);
     server.setExecutor(Thread::startVirtualThread);
     server.createContext(

@@ -2,6 +2,7 @@ package dev.lockstep.rpc;
 
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.OptionalField;
+import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.participant.BlockedOperation;
 import java.util.List;
 import java.util.Set;
@@ -15,7 +16,8 @@ public record NodeHealth(
     @OptionalField @Nullable String problem,
     @OptionalField List<BlockedOperation> blocked,
     @OptionalField int processorCount,
-    @OptionalField @Nullable String version) {
+    @OptionalField @Nullable String version,
+    @OptionalField int metadataFormatVersion) {
   /** The request is the name of the node. */
   public static final RpcMethod<String, NodeHealth> METHOD =
       new RpcMethod<>("GetHealth", String.class, NodeHealth.class, Set.of(NodeRole.values()));
@@ -23,6 +25,11 @@ public record NodeHealth(
   /** A release without moves reports no processors. It would ignore the moves of a plan. */
   public boolean supportsMoves() {
     return processorCount > 0;
+  }
+
+  /** An earlier release cannot apply or drive a change of several tables. */
+  public boolean supportsGroups() {
+    return metadataFormatVersion >= MetadataSnapshot.GROUP_FORMAT_VERSION;
   }
 
   NodeHealth redactFailures() {
@@ -33,6 +40,7 @@ public record NodeHealth(
         problem,
         blocked.stream().map(BlockedOperation::redactFailure).toList(),
         processorCount,
-        version);
+        version,
+        metadataFormatVersion);
   }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One change as the dashboard displays it.
  *
- * @param partitions the table's current partitions in key order; for a plain move, its partition
+ * @param partitions each table's current partitions in key order; for a plain move, its partition
  * @param endMillis the time of the last event, or the current time if the change is running
  */
 record ChangeView(
@@ -29,7 +29,8 @@ record ChangeView(
   record PartitionLabel(long partitionId, String name, int shardId) {}
 
   static ChangeView of(
-      Change change, @Nullable ChangeProgress progress, Catalog catalog, long nowMillis) {
+      List<Change> members, @Nullable ChangeProgress progress, Catalog catalog, long nowMillis) {
+    Change change = members.getFirst();
     // The timestamps come from the clocks of several hosts, so they are not monotonic.
     var times =
         change.events().stream().mapToLong(TimelineEvent::timestampMillis).summaryStatistics();
@@ -38,7 +39,7 @@ record ChangeView(
         change.state() == ChangeState.RUNNING
             ? Math.max(nowMillis, times.getMax())
             : times.getMax();
-    ChangeStatus status = ChangeStatus.of(change, progress);
+    ChangeStatus status = ChangeStatus.of(members, progress);
     Map<String, Integer> targetsByName =
         status.moves().stream()
             .collect(Collectors.toMap(MoveSummary::partition, MoveSummary::targetShardId));
@@ -47,7 +48,8 @@ record ChangeView(
         status,
         status.getActivity(),
         status.isPercentKnown(),
-        catalog.findTable(change.tableId()).stream()
+        members.stream()
+            .flatMap(member -> catalog.findTable(member.tableId()).stream())
             .flatMap(table -> table.partitions().stream())
             .filter(partition -> !isPlainMove || targetsByName.containsKey(partition.name()))
             .map(

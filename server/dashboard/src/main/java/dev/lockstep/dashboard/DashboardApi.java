@@ -8,6 +8,7 @@ import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterStatus;
 import dev.lockstep.common.NodeRole;
+import dev.lockstep.core.metadata.ActiveChange;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeState;
@@ -87,18 +88,20 @@ final class DashboardApi {
   private History readHistory(int pageIndex) {
     int startIndex = pageIndex * HISTORY_PAGE_SIZE;
     int endIndex = startIndex + HISTORY_PAGE_SIZE;
-    List<Change> newest = queryMetadata(new Query.ListChanges(endIndex + 1)).changes();
+    List<List<Change>> newest = queryMetadata(new Query.ListChanges(endIndex + 1)).listGroups();
     var view = queryMetadata(new Query.GetCoordinatorView());
     return new History(
         view.lease(),
         newest.stream()
             .limit(endIndex)
             .skip(startIndex)
-            .map(change -> ChangeStatus.of(change, null))
+            .map(members -> ChangeStatus.of(members, null))
             .toList(),
         newest.size() > endIndex,
-        view.changes().stream()
-            .map(active -> ChangeStatus.of(active.change(), null))
+        view.listGroups().stream()
+            .map(
+                members ->
+                    ChangeStatus.of(members.stream().map(ActiveChange::change).toList(), null))
             .sorted(
                 Comparator.comparingLong(status -> status.events().getFirst().timestampMillis()))
             .toList());
@@ -106,14 +109,14 @@ final class DashboardApi {
 
   /** Unlike a status request, this writes no tombstone for an unknown {@code changeId}. */
   private ChangeView readChange(String changeId) {
-    Change change =
-        queryMetadata(new Query.GetChange(changeId))
-            .findFirst()
-            .orElseThrow(
-                () -> new NoSuchElementException("change " + changeId + " is not recorded"));
+    List<Change> members = queryMetadata(new Query.GetChange(changeId)).changes();
+    if (members.isEmpty()) {
+      throw new NoSuchElementException("change " + changeId + " is not recorded");
+    }
+    Change first = members.getFirst();
     return ChangeView.of(
-        change,
-        change.state() == ChangeState.RUNNING ? changes.readProgress(changeId, true) : null,
+        members,
+        first.state() == ChangeState.RUNNING ? changes.readProgress(first.changeId(), true) : null,
         catalog.refreshCatalog(),
         System.currentTimeMillis());
   }

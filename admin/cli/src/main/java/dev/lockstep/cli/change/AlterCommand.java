@@ -40,7 +40,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "alter",
     description = {
-      "Runs DDL statements on one table as one atomic change.",
+      "Runs DDL statements on one or more tables as one atomic change.",
       "Prints the id first. Exit code: 0 COMMITTED, 1 ABORTED, 2 refused or invalid, 3 UNKNOWN."
     })
 public final class AlterCommand extends SubmitCommand {
@@ -138,18 +138,22 @@ public final class AlterCommand extends SubmitCommand {
 
   private int runDryRun(ChangeClient client, ChangeRequest request)
       throws IOException, InterruptedException {
-    ChangePreview preview = client.previewChange(request);
-    DryRunClient shards = client.createDryRun(preview, shardTimeout);
-    DryRunReport report =
-        DryRunReport.of(
-            preview,
-            maxRowsPerSecond,
-            shards.listDifferences(),
-            checkData
-                ? shards.checkData(request.options().controls(), this::printCheckProgress)
-                : null);
-    output.printReport(report, DryRunReport::printText);
-    return report.isSuccessful() ? 0 : ExitCodes.REFUSED;
+    List<DryRunReport> reports = new ArrayList<>();
+    for (ChangePreview preview : client.previewChange(request)) {
+      DryRunClient shards = client.createDryRun(preview, shardTimeout);
+      reports.add(
+          DryRunReport.of(
+              preview,
+              maxRowsPerSecond,
+              shards.listDifferences(),
+              checkData
+                  ? shards.checkData(request.options().controls(), this::printCheckProgress)
+                  : null));
+    }
+    output.printReport(
+        reports.size() == 1 ? reports.getFirst() : DryRunReport.Group.of(reports),
+        _ -> DryRunReport.printText(reports));
+    return reports.stream().allMatch(DryRunReport::isSuccessful) ? 0 : ExitCodes.REFUSED;
   }
 
   private synchronized void printCheckProgress(long rowCount) {

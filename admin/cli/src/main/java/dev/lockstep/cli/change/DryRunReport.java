@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The output of {@code alter --dry-run}. */
+/** The output of {@code alter --dry-run} for one table; {@code nodes} covers all tables. */
 record DryRunReport(
     String table,
     Strategy strategy,
@@ -34,6 +34,24 @@ record DryRunReport(
 
   private static final long ASSUMED_BYTES_PER_SECOND = 50L << 20;
   private static final long FIXED_COST_SECONDS = 3;
+
+  /** The output for several tables, which share the rate limit and the disks of each shard. */
+  record Group(
+      List<DryRunReport> tables,
+      long estimatedSeconds,
+      List<NodeDisk> nodes,
+      List<String> blockers) {
+    static Group of(List<DryRunReport> tables) {
+      return new Group(
+          tables,
+          FIXED_COST_SECONDS
+              + tables.stream()
+                  .mapToLong(table -> table.estimatedSeconds - FIXED_COST_SECONDS)
+                  .sum(),
+          tables.getFirst().nodes,
+          tables.stream().flatMap(table -> table.blockers.stream()).distinct().toList());
+    }
+  }
 
   static DryRunReport of(
       ChangePreview preview,
@@ -87,13 +105,10 @@ record DryRunReport(
     return blockers;
   }
 
-  void printText() {
-    printField("table", table);
-    printField("strategy", StatusText.formatStrategy(strategy) + ": " + strategyReason);
-    differences.forEach(DryRunReport::printDifference);
-    printField("size", String.format(Locale.ROOT, "about %,d rows, %s", rows, formatBytes(bytes)));
-    moves.forEach(move -> printField("move", move.formatText()));
-    for (NodeDisk node : nodes) {
+  static void printText(List<DryRunReport> reports) {
+    reports.forEach(DryRunReport::printTable);
+    Group group = Group.of(reports);
+    for (NodeDisk node : group.nodes()) {
       printField(
           "disk",
           "%s: %s extra, %s reserve, %s free"
@@ -103,8 +118,18 @@ record DryRunReport(
                   formatBytes(node.reserveBytes()),
                   formatBytes(node.freeBytes())));
     }
-    printField("time", "about " + StatusText.formatSeconds(estimatedSeconds) + " (estimate)");
-    blockers.forEach(blocker -> printField("blocker", blocker));
+    printField(
+        "time", "about " + StatusText.formatSeconds(group.estimatedSeconds()) + " (estimate)");
+    group.blockers().forEach(blocker -> printField("blocker", blocker));
+    System.out.println("Dry run: nothing was changed.");
+  }
+
+  private void printTable() {
+    printField("table", table);
+    printField("strategy", StatusText.formatStrategy(strategy) + ": " + strategyReason);
+    differences.forEach(DryRunReport::printDifference);
+    printField("size", String.format(Locale.ROOT, "about %,d rows, %s", rows, formatBytes(bytes)));
+    moves.forEach(move -> printField("move", move.formatText()));
     if (dataCheck != null) {
       printField(
           "data",
@@ -115,7 +140,6 @@ record DryRunReport(
               dataCheck.invalidRows().size()));
       StatusText.printInvalidRows(dataCheck.invalidRows());
     }
-    System.out.println("Dry run: nothing was changed.");
   }
 
   private static void printDifference(ObjectDifference difference) {

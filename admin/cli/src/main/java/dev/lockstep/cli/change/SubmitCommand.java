@@ -3,7 +3,6 @@ package dev.lockstep.cli.change;
 import dev.lockstep.cli.option.DurationConverter;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeRequest;
-import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
@@ -115,7 +114,7 @@ abstract class SubmitCommand extends ChangeClientCommand {
       return reportOutcome(waitOptions.awaitOutcome(client, changeId));
     }
     boolean onlyPrintsId = change.state() == ChangeState.RUNNING && !output.isEnabled();
-    return onlyPrintsId ? 0 : reportOutcome(ChangeStatus.of(change, null));
+    return onlyPrintsId ? 0 : reportOutcome(client.describeChange(change));
   }
 
   /** With {@code --json}, standard output is reserved for one JSON document. */

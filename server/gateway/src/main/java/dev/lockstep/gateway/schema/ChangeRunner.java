@@ -63,7 +63,7 @@ record ChangeRunner(Session session) {
 
   private ChangeStatus submitAndWait(ChangeRequest request) throws InterruptedException {
     ChangeClient changes = session.getServices().changes();
-    ChangeCommand.Submit submission =
+    ChangeCommand submission =
         session.getCancellation().awaitResult(() -> changes.prepareChange(request));
     // The submission requires the schema version of a catalog that the gateway has by now.
     if (session.getTransaction().getParticipants().hasPreparedWrites()) {

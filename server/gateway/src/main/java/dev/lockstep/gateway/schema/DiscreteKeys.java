@@ -7,6 +7,7 @@ import dev.lockstep.core.model.PartitionMethod;
 import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.Session;
+import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 
@@ -56,7 +57,7 @@ final class DiscreteKeys {
 
   /** Throws 0A000 if a node would ignore the discrete bounds in the catalog. */
   static void checkReleases(Session session) {
-    if (session.getServices().shardClient().hasOutdatedNode()) {
+    if (session.getServices().shardClient().hasOutdatedNode(NodeHealth::supportsMoves)) {
       throw SqlException.createUnsupported(
           "PARTITION BY HASH and LIST are not available while a node runs an earlier release",
           "Upgrade every node first.");

@@ -5,6 +5,7 @@ import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.RejectionCode;
+import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.KnownRevisions;
@@ -53,7 +54,7 @@ final class MigrationReceipts {
       SchemaRevision revision = KnownRevisions.findLastRevision(table).orElse(null);
       if (revision != null
           && revision.changeId().endsWith(ID_SUFFIX)
-          && revision.plan().statements().equals(statements)
+          && ChangeGroup.listSubmittedStatements(revision.plan()).equals(statements)
           && !decideCompletion(revision.changeId(), false)) {
         throw new SqlException(
             RejectionCode.CHANGE_IN_PROGRESS.getSqlState(),

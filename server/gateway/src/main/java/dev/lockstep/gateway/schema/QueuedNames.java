@@ -2,6 +2,7 @@ package dev.lockstep.gateway.schema;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.IndexNames;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
@@ -9,15 +10,12 @@ import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Relates the names that queued DDL defines to those of the relations on shard 0. */
 record QueuedNames(Session session) {
-  private static final Set<String> INDEX_CONSTRAINTS = Set.of("unique", "primary");
 
   /** Queued DDL does not see that its transaction has freed or taken {@code name} on shard 0. */
   void checkNameUnmodified(String name) {
@@ -32,7 +30,7 @@ record QueuedNames(Session session) {
   /** Must follow the last statement that runs before the queued ones. */
   void checkIndexNamesUnmodified() {
     session.getTransaction().getSchemaStatements().stream()
-        .flatMap(QueuedNames::listIndexNames)
+        .flatMap(IndexNames::listExplicitNames)
         .distinct()
         .forEach(this::checkNameUnmodified);
   }
@@ -42,7 +40,7 @@ record QueuedNames(Session session) {
     return session.getTransaction().getSchemaStatements().stream()
             .anyMatch(
                 queued ->
-                    listIndexNames(queued).anyMatch(name::equals)
+                    IndexNames.listExplicitNames(queued).anyMatch(name::equals)
                         || mayDefineIndexName(queued, name))
         && isUnusedName(name);
   }
@@ -53,13 +51,6 @@ record QueuedNames(Session session) {
         .findFirst()
         .map(shard -> !hasRelation(shard, name))
         .orElseGet(() -> !isCommittedName(name));
-  }
-
-  /** Returns the columns and constraints of {@code create}. */
-  static List<TokenRange> listElements(Statement.CreatePartitionedTable create) {
-    TokenRange tokens = TokenRange.tokenize(create.sql());
-    int listIndex = tokens.findTopLevel(index -> tokens.get(index).isSymbol("("));
-    return tokens.getGroupContent(listIndex).splitAtCommas();
   }
 
   private Stream<ShardSession> listHomeWriters() {
@@ -81,29 +72,6 @@ record QueuedNames(Session session) {
     return !new CatalogEditor(session).findUnshardedNames(List.of(name)).isEmpty();
   }
 
-  /** Returns the index names that {@code statement} gives explicitly. */
-  private static Stream<String> listIndexNames(Statement statement) {
-    return switch (statement) {
-      case Statement.CreateIndex create -> Stream.ofNullable(create.indexName());
-      case Statement.AlterIndex alter when alter.action().matchesWords(0, "rename") ->
-          Stream.of(alter.action().get(2).value());
-      case Statement.AlterTable alter ->
-          alter.actions().stream().flatMap(QueuedNames::listConstraintIndexNames);
-      case Statement.CreatePartitionedTable create ->
-          listElements(create).stream().flatMap(QueuedNames::listConstraintIndexNames);
-      default -> Stream.empty();
-    };
-  }
-
-  private static Stream<String> listConstraintIndexNames(TokenRange definition) {
-    return IntStream.range(0, definition.size())
-        .filter(
-            index ->
-                definition.get(index).isWord("constraint")
-                    && definition.get(index + 2).isAnyWord(INDEX_CONSTRAINTS))
-        .mapToObj(index -> definition.get(index + 1).value());
-  }
-
   /** Only the change's plan shows a generated name, and whether a constraint has an index. */
   private static boolean mayDefineIndexName(Statement statement, String name) {
     return switch (statement) {
@@ -111,17 +79,15 @@ record QueuedNames(Session session) {
           create.indexName() == null && isGeneratedName(name, create.table());
       case Statement.AlterTable alter ->
           alter.actions().stream()
-              .anyMatch(
-                  action ->
-                      (action.matchesWords(0, "rename", "constraint")
-                              && action.get(4).value().equals(name))
-                          || ((action.containsKeywords("unique")
-                                  || action.containsKeywords("primary"))
-                              && isGeneratedName(name, alter.table())));
+                  .anyMatch(
+                      action ->
+                          (action.containsKeywords("unique") || action.containsKeywords("primary"))
+                              && isGeneratedName(name, alter.table()))
+              || IndexNames.listRenamedConstraints(alter).anyMatch(name::equals);
       // A change that names only an absent index fails, so this match must be exact.
       case Statement.CreatePartitionedTable create ->
-          listElements(create).stream()
-              .filter(element -> listConstraintIndexNames(element).findAny().isEmpty())
+          IndexNames.listElements(create).stream()
+              .filter(element -> IndexNames.listConstraintIndexNames(element).findAny().isEmpty())
               .flatMap(QueuedNames::listGeneratedSuffixes)
               .anyMatch(suffix -> name.equals(create.table().name() + "_" + suffix));
       default -> false;

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.schema;
 
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Analyzer;
+import dev.lockstep.sql.IndexNames;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SequenceDdl;
 import dev.lockstep.sql.SqlEditor;
@@ -82,7 +83,7 @@ public record QueuedSequence(Session session, String schema, String name) {
     List<Creation> creations = new ArrayList<>();
     for (int index = 0; index < queue.size(); index++) {
       if (queue.get(index) instanceof Statement.CreatePartitionedTable create) {
-        for (TokenRange element : QueuedNames.listElements(create)) {
+        for (TokenRange element : IndexNames.listElements(create)) {
           addCreation(index, create.table(), element, element, creations);
         }
       } else if (queue.get(index) instanceof Statement.AlterTable alter) {

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.session;
 
 import dev.lockstep.core.metadata.RejectionCode;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.SqlException;
@@ -34,7 +35,7 @@ public final class KnownRevisions {
     for (Table table : catalog.tables()) {
       SchemaRevision revision = findLastRevision(table).orElse(null);
       if (revision != null
-          && revision.plan().statements().equals(statements)
+          && ChangeGroup.listSubmittedStatements(revision.plan()).equals(statements)
           && changeIds.add(revision.changeId())) {
         throw new SqlException(
             RejectionCode.CHANGE_IN_PROGRESS.getSqlState(),

@@ -96,7 +96,7 @@ class AlterCommandTest {
           ALTER TABLE events ADD x missing_type                     | 42704
           ALTER TABLE events ADD                                    | 42601
           ALTER TABLE events DROP missing                           | 42703
-          ALTER TABLE events ADD x int; ALTER TABLE other ADD x int | 0A000
+          ALTER TABLE events ADD x int; ALTER TABLE other DROP x    | 42703
           ALTER TABLE events ADD x int; DELETE FROM events          | 0A000
           SET search_path = a; ALTER TABLE events ADD x int         | 0A000
           BEGIN; ALTER TABLE events ADD x int; ROLLBACK             | 0A000

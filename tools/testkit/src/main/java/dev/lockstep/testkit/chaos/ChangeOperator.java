@@ -217,11 +217,10 @@ final class ChangeOperator {
       recordReply(
           change,
           () ->
-              ChangeStatus.of(
+              client.describeChange(
                   scenario == Scenario.MOVE
                       ? submitMove(change, options)
-                      : submitDdl(change, options),
-                  null));
+                      : submitDdl(change, options)));
       accepted.add(change);
       return true;
     } catch (SqlException refusal) {
