@@ -27,6 +27,13 @@ public record BoundStatement(StatementTemplate template, byte[] bindings) {
         encodeBindings(parameters, resultFormats));
   }
 
+  /** Like {@link #ofSql(String)}, for a statement that each connection keeps prepared. */
+  public static BoundStatement ofReusableSql(String sql) {
+    return new BoundStatement(
+        new StatementTemplate(sql, List.of(), Versions.NONE, Access.READ, true),
+        encodeBindings(List.of(), Formats.TEXT));
+  }
+
   /** Returns the size of the text and the bindings. */
   public int getByteCount() {
     return template.sql().length() + bindings.length;

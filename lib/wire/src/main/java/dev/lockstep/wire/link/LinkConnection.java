@@ -5,4 +5,9 @@ import java.io.OutputStream;
 import java.net.Socket;
 
 /** An open connection to a shard agent. {@code socket} is the TCP socket below TLS. */
-record LinkConnection(long linkId, Socket socket, MessageReader reader, OutputStream output) {}
+record LinkConnection(
+    long linkId,
+    Socket socket,
+    MessageReader reader,
+    OutputStream output,
+    boolean supportsReceipts) {}

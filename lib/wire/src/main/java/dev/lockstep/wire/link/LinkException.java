@@ -4,6 +4,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PostgresException;
+import org.jspecify.annotations.Nullable;
 
 /** A request to a shard that failed for a reason other than an SQL error. */
 public final class LinkException extends RuntimeException {
@@ -31,13 +32,20 @@ public final class LinkException extends RuntimeException {
 
   private final Kind kind;
   private final long lastContactNanos;
+  private final transient @Nullable ReceiptKey receiptKey;
 
   public LinkException(Kind kind, String message) {
     this(kind, message, System.nanoTime());
   }
 
   public LinkException(Kind kind, String message, long lastContactNanos) {
+    this(kind, message, lastContactNanos, null);
+  }
+
+  private LinkException(
+      Kind kind, String message, long lastContactNanos, @Nullable ReceiptKey receiptKey) {
     super(message, null, false, false);
+    this.receiptKey = receiptKey;
     this.kind = kind;
     this.lastContactNanos = lastContactNanos;
   }
@@ -67,6 +75,18 @@ public final class LinkException extends RuntimeException {
 
   public PostgresException toSerializationFailure() {
     return new PostgresException(SqlState.SERIALIZATION_FAILURE, String.valueOf(getMessage()));
+  }
+
+  /** Returns null unless {@link ShardLink#readReceipt} can determine the request's outcome. */
+  public @Nullable ReceiptKey getReceiptKey() {
+    return receiptKey;
+  }
+
+  /** Adds {@code key} to an unknown outcome, and returns any other failure unchanged. */
+  LinkException withReceiptKey(@Nullable ReceiptKey key) {
+    return kind == Kind.OUTCOME_UNKNOWN
+        ? new LinkException(kind, String.valueOf(getMessage()), lastContactNanos, key)
+        : this;
   }
 
   public Kind getKind() {

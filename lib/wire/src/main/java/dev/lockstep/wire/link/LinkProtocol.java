@@ -37,6 +37,13 @@ public final class LinkProtocol {
   public static final byte OPEN_SESSION = 'o';
   public static final byte OPEN_WRITES = 'w';
   public static final byte OPEN_HEARTBEATS = 'h';
+  public static final byte OPEN_RECEIPTS = 'q';
+
+  /** Receipt link: a list of {@link ReceiptKey}s, or from the agent the {@link Receipt} of one. */
+  public static final byte RECEIPT = 'Q';
+
+  /** Write link: the {@link ReceiptKey#timestamp} of the following requests. No response. */
+  public static final byte RECEIPT_TIMESTAMP = 't';
 
   /** Heartbeat link: the id of a session link that is in use. No response. */
   public static final byte HEARTBEAT = 'H';
@@ -46,7 +53,8 @@ public final class LinkProtocol {
 
   /**
    * From the agent: the reply to the first message, unless that is a {@link #FAILURE}. It carries
-   * the number of sessions that the shard can serve at once.
+   * the number of sessions that the shard can serve at once, and then, unless the agent is of
+   * release 0.2.0 or older, that it supports receipts.
    */
   public static final byte LINK_ACCEPTED = 'a';
 
@@ -85,7 +93,7 @@ public final class LinkProtocol {
 
   /**
    * Session link: a {@link TransactionAction}, its argument and, since version 3, the written
-   * shards.
+   * shards. A {@link ReceiptKey} can follow.
    */
   public static final byte END_TRANSACTION = 'T';
 

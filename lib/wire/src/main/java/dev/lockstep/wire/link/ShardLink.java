@@ -4,6 +4,7 @@ import dev.lockstep.common.NodeConfig;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.Sockets;
 import dev.lockstep.wire.io.PolledSocket;
 import java.io.EOFException;
@@ -40,6 +41,7 @@ public final class ShardLink implements AutoCloseable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final SessionLinkPool sessionLinks;
   private final Heartbeat heartbeat;
+  private final ReceiptReader receipts = new ReceiptReader(this);
   private volatile @Nullable WriteLink writeLink;
   private volatile boolean closed;
 
@@ -85,10 +87,22 @@ public final class ShardLink implements AutoCloseable {
   private synchronized WriteLink openWriteLink() {
     WriteLink link = writeLink;
     if (link == null || link.isClosed()) {
-      link = new WriteLink(this, openConnection(LinkProtocol.OPEN_WRITES, 0));
+      link =
+          new WriteLink(
+              this, openConnection(LinkProtocol.OPEN_WRITES, ReceiptKey.generateSenderId()));
       writeLink = link;
     }
     return link;
+  }
+
+  /**
+   * Ensures that the request {@code key}, which an earlier primary may have received, can no longer
+   * commit, and returns its outcome.
+   *
+   * @throws LinkException if this primary cannot answer now
+   */
+  public Receipt readReceipt(ReceiptKey key) {
+    return receipts.readReceipt(key);
   }
 
   public void closeIdleConnections() {
@@ -144,9 +158,15 @@ public final class ShardLink implements AutoCloseable {
       if (reply.type() != LinkProtocol.LINK_ACCEPTED) {
         throw new IOException(LinkException.decode(reply).getMessage());
       }
-      sessionLinks.raiseCapacity(reply.openPayload().readInt());
+      PayloadReader payload = reply.openPayload();
+      sessionLinks.raiseCapacity(payload.readInt());
       socket.setSoTimeout(0);
-      return new LinkConnection(linkId, socket, reader, tls.getOutputStream());
+      return new LinkConnection(
+          linkId,
+          socket,
+          reader,
+          tls.getOutputStream(),
+          payload.hasRemaining() && payload.readBoolean());
     } catch (IOException failure) {
       closeSocket(socket);
       throw createFailure(LinkException.Kind.ABORTED, failure);

@@ -174,6 +174,30 @@ public final class ShardSession implements AutoCloseable {
 
   /** Sends one step of a two-phase commit on {@code shardIds} at once. */
   public Response endTransaction(TransactionAction action, String argument, BitSet shardIds) {
+    beginTransactionEnd(action, argument, shardIds);
+    return sendRequest();
+  }
+
+  /**
+   * Sends a step that commits, and waits for it.
+   *
+   * @throws LinkException with a {@link ReceiptKey} if the outcome is unknown
+   */
+  public void commitWithReceipt(TransactionAction action, String argument, BitSet shardIds) {
+    beginTransactionEnd(action, argument, shardIds);
+    ReceiptKey key = null;
+    if (connection.supportsReceipts()) {
+      key = new ReceiptKey(ReceiptKey.readTimestamp(), ReceiptKey.generateSenderId(), 0);
+      key.encode(writer);
+    }
+    try {
+      sendRequest().awaitCompletion();
+    } catch (LinkException failure) {
+      throw failure.withReceiptKey(key);
+    }
+  }
+
+  private void beginTransactionEnd(TransactionAction action, String argument, BitSet shardIds) {
     // Deferred triggers read them.
     sendSettings();
     writer
@@ -181,7 +205,6 @@ public final class ShardSession implements AutoCloseable {
         .writeString(action.name())
         .writeString(argument)
         .writeValue(shardIds.toByteArray());
-    return sendRequest();
   }
 
   Response reserveConnection(boolean waits) {

@@ -40,6 +40,9 @@ final class WriteLink {
   /** Guarded by the writer's lock. */
   private final @Nullable Definition[] slots = new Definition[LinkProtocol.TEMPLATE_SLOT_COUNT];
 
+  /** Guarded by the writer's lock. */
+  private long sentTimestamp;
+
   private volatile long lastFlushNanos = System.nanoTime();
   private volatile boolean closed;
 
@@ -66,8 +69,13 @@ final class WriteLink {
     }
     Definition definition = new Definition(statement.template(), settings);
     int slotIndex = Math.floorMod(definition.hashCode(), slots.length);
+    long timestamp = connection.supportsReceipts() ? ReceiptKey.readTimestamp() : 0;
     writer.appendMessages(
         output -> {
+          if (timestamp > sentTimestamp) {
+            sentTimestamp = timestamp;
+            output.beginMessage(LinkProtocol.RECEIPT_TIMESTAMP).writeLong(timestamp).endMessage();
+          }
           if (!definition.equals(slots[slotIndex])) {
             slots[slotIndex] = definition;
             definition
@@ -84,7 +92,21 @@ final class WriteLink {
         });
     flushRequests(deferrable ? DEFERRED_FLUSH_INTERVAL_NANOS : FLUSH_INTERVAL_NANOS);
     try {
-      return decodeReply(reply.join());
+      return decodeReply(awaitReply(reply));
+    } catch (LinkException failure) {
+      if (failure.getKind() != LinkException.Kind.OUTCOME_UNKNOWN || timestamp <= 0) {
+        throw failure;
+      }
+      // Reading the receipt fences the whole link, so no further request may use it.
+      closed = true;
+      link.closeSocket(connection.socket());
+      throw failure.withReceiptKey(new ReceiptKey(timestamp, connection.linkId(), requestId));
+    }
+  }
+
+  private static PayloadReader awaitReply(CompletableFuture<PayloadReader> reply) {
+    try {
+      return reply.join();
     } catch (CompletionException failure) {
       throw failure.getCause() instanceof LinkException cause ? cause : failure;
     }
@@ -107,7 +129,7 @@ final class WriteLink {
     }
   }
 
-  private static List<Message> decodeReply(PayloadReader payload) {
+  static List<Message> decodeReply(PayloadReader payload) {
     List<Message> messages = new ArrayList<>(1);
     while (payload.hasRemaining()) {
       Message message =

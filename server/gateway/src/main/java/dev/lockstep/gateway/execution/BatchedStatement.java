@@ -1,15 +1,18 @@
 package dev.lockstep.gateway.execution;
 
 import dev.lockstep.core.SqlState;
-import dev.lockstep.gateway.session.ClientErrors;
+import dev.lockstep.gateway.routing.ShardDirectory;
 import dev.lockstep.gateway.session.ContendedRows;
+import dev.lockstep.gateway.session.OutcomeResolver;
 import dev.lockstep.gateway.session.Session;
+import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.TypeTranslator;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -37,20 +40,13 @@ record BatchedStatement(
     while (true) {
       try {
         return BufferedResult.decodeReply(
-            types.translateResult(
-                session
-                    .getServices()
-                    .shards()
-                    .getLink(row.shardId())
-                    .executeInBatch(translated, row.rowHash(), deferrable, settings)),
-            session,
-            !isRead);
+            types.translateResult(executeInBatch(translated, startNanos)), session, !isRead);
       } catch (LinkException failure) {
         if (failure.getKind() == LinkException.Kind.UNBATCHABLE_TRIGGER) {
           session.getServices().unbatchableTriggers().recordRefusal(statement.template());
           return sessionExecution.get();
         } else if (failure.getKind() != LinkException.Kind.REQUIRES_SESSION) {
-          throw isRead ? failure : ClientErrors.translateCommitFailure(failure);
+          throw failure;
         }
       }
       if (statement.template().access() != Access.WRITE) {
@@ -65,6 +61,22 @@ record BatchedStatement(
         }
       }
       awaitRelease(release, startNanos);
+    }
+  }
+
+  /** Throws {@link LinkException} only if the statement has had no effect. */
+  private List<Message> executeInBatch(BoundStatement translated, long startNanos) {
+    ShardDirectory shards = session.getServices().shards();
+    try {
+      return shards
+          .getLink(row.shardId())
+          .executeInBatch(translated, row.rowHash(), deferrable, settings);
+    } catch (LinkException failure) {
+      if (statement.template().access() == Access.READ) {
+        throw failure;
+      }
+      return OutcomeResolver.resolveOutcome(shards, row.shardId(), startNanos, failure)
+          .decodeReply();
     }
   }
 

@@ -197,7 +197,8 @@ public record SharedObjectExecutor(Session session) {
         session.setSessionSettings(queued.settings().withValue("lock_timeout", LOCK_TIMEOUT, true));
         createDdl(shards).executeStatement(parseShared(queued.statement()).orElseThrow());
       }
-      new AtomicCommit(session::openShardSession).commitSessions(shards);
+      new AtomicCommit(session.getServices().shards(), session::openShardSession)
+          .commitSessions(shards);
     } catch (PostgresException error) {
       throw error.getSqlState().equals(SqlState.LOCK_NOT_AVAILABLE)
           ? error.withField(

@@ -1,10 +1,10 @@
 package dev.lockstep.gateway.session;
 
 import dev.lockstep.core.SqlState;
+import dev.lockstep.gateway.routing.ShardDirectory;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.GlobalTransactionId;
 import dev.lockstep.wire.link.LinkException;
-import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
 import java.util.BitSet;
@@ -20,11 +20,20 @@ import java.util.function.IntFunction;
  *
  * @param sessionOpener opens another session on a shard whose link has failed
  */
-public record AtomicCommit(IntFunction<ShardSession> sessionOpener) {
+public record AtomicCommit(ShardDirectory shards, IntFunction<ShardSession> sessionOpener) {
+
+  /** Commits a transaction that cannot store a receipt, because it is read-only. */
+  static void commitReadOnly(ShardSession shardSession) {
+    try {
+      shardSession.endTransaction(TransactionAction.COMMIT, "").awaitCompletion();
+    } catch (LinkException failure) {
+      throw ClientErrors.translateCommitFailure(failure);
+    }
+  }
 
   public void commitSessions(List<ShardSession> writers) {
     if (writers.size() == 1) {
-      awaitDecision(writers.getFirst().endTransaction(TransactionAction.COMMIT, ""));
+      commitDecision(writers.getFirst(), TransactionAction.COMMIT, "", new BitSet());
     } else if (writers.size() > 1) {
       commitInTwoPhases(
           writers.getFirst(),
@@ -40,8 +49,7 @@ public record AtomicCommit(IntFunction<ShardSession> sessionOpener) {
         new PreparedWrites(sessionOpener, others, globalId.toString(), shardIds);
     prepared.prepareParts();
     try {
-      awaitDecision(
-          decider.endTransaction(TransactionAction.COMMIT_WITH_DECISION, commitToken, shardIds));
+      commitDecision(decider, TransactionAction.COMMIT_WITH_DECISION, commitToken, shardIds);
     } catch (LinkException failure) {
       prepared.rollBackParts();
       throw failure;
@@ -60,11 +68,13 @@ public record AtomicCommit(IntFunction<ShardSession> sessionOpener) {
     decider.deleteDecision(globalId);
   }
 
-  private static void awaitDecision(Response response) {
+  private void commitDecision(
+      ShardSession decider, TransactionAction action, String argument, BitSet shardIds) {
+    long startNanos = System.nanoTime();
     try {
-      response.awaitCompletion();
+      decider.commitWithReceipt(action, argument, shardIds);
     } catch (LinkException failure) {
-      throw ClientErrors.translateCommitFailure(failure);
+      OutcomeResolver.resolveOutcome(shards, decider.getShardId(), startNanos, failure);
     }
   }
 }

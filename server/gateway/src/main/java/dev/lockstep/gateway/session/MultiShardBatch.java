@@ -71,7 +71,7 @@ final class MultiShardBatch implements SessionOwner {
       long rowCount = executeInserts(inserts);
       if (!noticeReceived
           && rowCount == inserts.stream().mapToLong(PendingInsert::rowCount).sum()) {
-        new AtomicCommit(this::openSession).commitSessions(sessions);
+        new AtomicCommit(shards, this::openSession).commitSessions(sessions);
         return true;
       }
     } catch (PostgresException error) {

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.client.DdlTransactionId;
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.PostgresException;
@@ -392,7 +393,13 @@ public final class Participants {
       restoreAccessMode(writers.getFirst().session);
     }
     commitSequenceUse(writers);
-    new AtomicCommit(session::openShardSession).commitSessions(getWrittenSessions());
+    if (writers.size() == 1
+        && (session.getTransaction().isReadOnly() || session.getLogin() == ClientLogin.READER)) {
+      AtomicCommit.commitReadOnly(writers.getFirst().session);
+    } else {
+      new AtomicCommit(session.getServices().shards(), session::openShardSession)
+          .commitSessions(getWrittenSessions());
+    }
     writers.forEach(participant -> participant.inTransaction = false);
     releaseParticipants(List.copyOf(participants.values()), TransactionAction.COMMIT);
   }

@@ -164,6 +164,16 @@ public final class BackendConnection implements AutoCloseable {
     awaitReady();
   }
 
+  /** Like {@link #runScript}, for statements that reference no table. It takes one round trip. */
+  public void runStatements(List<BoundStatement> script) throws IOException {
+    for (BoundStatement statement : script) {
+      sendBind(statement.template(), 0, "", statement.bindings());
+      sendExecute("", 0);
+    }
+    sendSync();
+    awaitReady();
+  }
+
   /** Returns the first column of the result of {@code sql}, which must contain no NULL. */
   public List<String> queryValues(String sql) throws IOException {
     List<String> values = new ArrayList<>();
@@ -175,21 +185,6 @@ public final class BackendConnection implements AutoCloseable {
   /** Reads up to ReadyForQuery, then throws {@link PostgresException} if there was an error. */
   public void awaitReady() throws IOException {
     readResponse(_ -> {});
-  }
-
-  /** Reads {@code responseCount} responses, then throws the first error among them. */
-  public void awaitReady(int responseCount) throws IOException {
-    PostgresException firstError = null;
-    for (int index = 0; index < responseCount; index++) {
-      try {
-        awaitReady();
-      } catch (PostgresException error) {
-        firstError = firstError == null ? error : firstError;
-      }
-    }
-    if (firstError != null) {
-      throw firstError;
-    }
   }
 
   /** Like {@link #awaitReady}, and passes each DataRow to {@code rowConsumer}. */

@@ -1,6 +1,7 @@
 package dev.lockstep.shard.backend;
 
 import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,6 +19,12 @@ public final class ConnectionLease implements AutoCloseable {
   public interface CommitCommand {
     void run() throws IOException;
   }
+
+  public static final BoundStatement COMMIT = BoundStatement.ofReusableSql("COMMIT");
+
+  /** A function may have changed the setting, and an acknowledged commit must have replicated. */
+  public static final BoundStatement ENABLE_SYNCHRONOUS_COMMIT =
+      BoundStatement.ofReusableSql("SET synchronous_commit = on");
 
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionLease.class);
 

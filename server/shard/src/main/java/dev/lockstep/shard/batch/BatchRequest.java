@@ -5,6 +5,7 @@ import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.InsertMerger;
 import dev.lockstep.wire.link.LinkProtocol;
+import dev.lockstep.wire.link.ReceiptKey;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.Versions;
 import java.util.List;
@@ -14,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * One autocommit write or point read, from its arrival on a write link to its reply.
  *
+ * @param key has the timestamp 0 if the sender reads no receipts
  * @param deferrable see {@link LinkProtocol#DEFERRABLE_REQUEST}
  */
 record BatchRequest(
-    long requestId,
+    ReceiptKey key,
     BoundStatement statement,
     int rowHash,
     boolean deferrable,
@@ -54,7 +56,7 @@ record BatchRequest(
   void appendReply(List<Message> messages) {
     replyWriter.appendMessages(
         output -> {
-          output.beginMessage(LinkProtocol.WRITE_RESULT).writeLong(requestId);
+          output.beginMessage(LinkProtocol.WRITE_RESULT).writeLong(key.requestId());
           for (Message message : messages) {
             output
                 .writeByte(message.type())

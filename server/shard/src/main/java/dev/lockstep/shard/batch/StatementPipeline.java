@@ -3,14 +3,11 @@ package dev.lockstep.shard.batch;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.wire.BackendType;
-import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.FrontendType;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
-import dev.lockstep.wire.link.StatementTemplate;
-import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,13 +24,13 @@ final class StatementPipeline {
   /** A deferred check would let one client's write repair or fail another's. */
   private static final List<BoundStatement> WRITE_PROLOGUE =
       List.of(
-          createReusableStatement("BEGIN"),
-          createReusableStatement("SET CONSTRAINTS ALL IMMEDIATE"));
+          BoundStatement.ofReusableSql("BEGIN"),
+          BoundStatement.ofReusableSql("SET CONSTRAINTS ALL IMMEDIATE"));
 
   /** The settings end with the implicit transaction. {@link WriteBatch} explains the last two. */
   private static final List<BoundStatement> READ_PROLOGUE =
       List.of(
-          createReusableStatement(
+          BoundStatement.ofReusableSql(
               """
               SELECT pg_catalog.set_config('transaction_read_only', 'on', true),
                 pg_catalog.set_config('lock_timeout', '20ms', true),
@@ -82,12 +79,6 @@ final class StatementPipeline {
   private StatementPipeline(BackendConnection connection, long ddlGeneration) {
     this.connection = connection;
     this.ddlGeneration = ddlGeneration;
-  }
-
-  private static BoundStatement createReusableStatement(String sql) {
-    return new BoundStatement(
-        new StatementTemplate(sql, List.of(), Versions.NONE, Access.READ, true),
-        BoundStatement.encodeBindings(List.of(), Formats.TEXT));
   }
 
   /** Leaves the transaction open, unless a statement fails. */

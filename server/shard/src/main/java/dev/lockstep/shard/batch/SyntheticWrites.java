@@ -8,6 +8,7 @@ import dev.lockstep.sql.Parameter;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.ReceiptKey;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
@@ -76,7 +77,7 @@ public final class SyntheticWrites {
     int rowId = isUpdate ? requestId % UPDATED_ROW_COUNT : requestId;
     List<Parameter> parameters = List.of(Parameter.ofText(Integer.toString(rowId)));
     return new BatchRequest(
-        requestId,
+        new ReceiptKey(0, 0, requestId),
         new BoundStatement(template, BoundStatement.encodeBindings(parameters, Formats.TEXT)),
         rowId,
         requestId % 2 == 0,

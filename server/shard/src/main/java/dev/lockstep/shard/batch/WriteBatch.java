@@ -8,14 +8,18 @@ import dev.lockstep.shard.batch.StatementPipeline.Failure;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.shard.routine.IndirectAccessGuard;
 import dev.lockstep.shard.routine.IndirectAccessGuard.CatalogVersion;
+import dev.lockstep.shard.transaction.BatchReceipt;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.LinkProtocol;
+import dev.lockstep.wire.link.ReceiptKey;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -139,17 +143,38 @@ final class WriteBatch extends Batch {
     } else if (responses.failure() != null) {
       return handleFailure(responses.results().size(), responses.failure());
     }
+    List<BoundStatement> commit = buildCommit(responses.results());
     try {
-      // A constraint's function may have changed the setting.
-      lease.runCommit(() -> connection.runScript("SET synchronous_commit = on;COMMIT"));
+      lease.runCommit(() -> connection.runStatements(commit));
       answerRequests(responses.results());
     } catch (PostgresException rolledBack) {
+      if (connection.isInTransaction()) {
+        connection.runScript("ROLLBACK");
+      }
       answerRequests(writeCount, REQUIRES_SESSION);
     } catch (LinkException unknownOutcome) {
       answerRequests(writeCount, unknownOutcome.toMessage());
       throw unknownOutcome;
     }
     return unanswered.size();
+  }
+
+  /** Returns the statements that commit the first writes, whose replies are {@code results}. */
+  private List<BoundStatement> buildCommit(List<List<Message>> results) {
+    BatchReceipt receipt = new BatchReceipt();
+    for (int index = 0; index < results.size(); index++) {
+      ReceiptKey key = unanswered.get(index).key();
+      if (key.timestamp() > 0) {
+        receipt.addWrite(key, results.get(index));
+      }
+    }
+    List<BoundStatement> statements = new ArrayList<>();
+    if (!receipt.isEmpty()) {
+      statements.add(resources.getReceipts().bindReceipt(receipt));
+    }
+    statements.add(ConnectionLease.ENABLE_SYNCHRONOUS_COMMIT);
+    statements.add(ConnectionLease.COMMIT);
+    return statements;
   }
 
   /** Applies to external servers. A successful INSERT has found its partition. */

@@ -6,6 +6,7 @@ import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.InsertMerger;
 import dev.lockstep.wire.link.LinkProtocol;
+import dev.lockstep.wire.link.ReceiptKey;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
@@ -21,9 +22,10 @@ public final class WriteLinkHandler {
 
   /** Runs until the link fails or closes. */
   public static void serveRequests(
-      RequestBatcher batcher, MessageReader reader, SharedWriter writer) throws IOException {
+      RequestBatcher batcher, long linkId, MessageReader reader, SharedWriter writer)
+      throws IOException {
     try {
-      readRequests(batcher, reader, writer);
+      readRequests(batcher, linkId, reader, writer);
     } finally {
       writer.markClosed();
       batcher.startBatches();
@@ -31,9 +33,11 @@ public final class WriteLinkHandler {
   }
 
   private static void readRequests(
-      RequestBatcher batcher, MessageReader reader, SharedWriter writer) throws IOException {
+      RequestBatcher batcher, long linkId, MessageReader reader, SharedWriter writer)
+      throws IOException {
     Definition[] slots = new Definition[LinkProtocol.TEMPLATE_SLOT_COUNT];
     Map<String, String> settings = Map.of();
+    long timestamp = 0;
     while (true) {
       Message message = reader.readMessage();
       PayloadReader payload = message.openPayload();
@@ -44,13 +48,15 @@ public final class WriteLinkHandler {
         // Sharing one instance makes the batcher's comparisons trivial.
         settings = decoded.equals(settings) ? settings : decoded;
         slots[slotIndex] = new Definition(template, settings, batcher.findMerger(template));
+      } else if (message.type() == LinkProtocol.RECEIPT_TIMESTAMP) {
+        timestamp = payload.readLong();
       } else {
         long requestId = payload.readLong();
         Definition definition = slots[payload.readUnsignedShort()];
         int rowHash = payload.readInt();
         batcher.enqueueRequest(
             new BatchRequest(
-                requestId,
+                new ReceiptKey(timestamp, linkId, requestId),
                 new BoundStatement(definition.template(), payload.readRemainder()),
                 rowHash,
                 message.type() == LinkProtocol.DEFERRABLE_REQUEST,

@@ -217,6 +217,7 @@ public final class DataServer implements AutoCloseable {
       writer
           .beginMessage(LinkProtocol.LINK_ACCEPTED)
           .writeInt(computeGatewayShare(service.getResources().getSessionPool().getCapacity()))
+          .writeBoolean(true)
           .endMessage();
       writer.flush();
       service.serveLink(

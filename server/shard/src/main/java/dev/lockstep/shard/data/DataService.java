@@ -151,7 +151,10 @@ public final class DataService implements AutoCloseable {
         case LinkProtocol.OPEN_HEARTBEATS ->
             sessions.serveHeartbeats(reader, new MessageWriter(output));
         case LinkProtocol.OPEN_WRITES ->
-            WriteLinkHandler.serveRequests(batcher, reader, new SharedWriter(output, socket));
+            WriteLinkHandler.serveRequests(
+                batcher, header.linkId(), reader, new SharedWriter(output, socket));
+        case LinkProtocol.OPEN_RECEIPTS ->
+            ReceiptLinkHandler.serveRequest(resources, reader, new MessageWriter(output));
         case LinkProtocol.CANCEL ->
             sessions.findSession(header.linkId()).ifPresent(GatedSession::cancelStatement);
         default -> throw new ProtocolException("unknown link type " + header.type());

@@ -20,6 +20,7 @@ import dev.lockstep.shard.transaction.DecisionCollector;
 import dev.lockstep.shard.transaction.DecisionStore;
 import dev.lockstep.shard.transaction.PeerShards;
 import dev.lockstep.shard.transaction.PreparedTransactionResolver;
+import dev.lockstep.shard.transaction.ReceiptStore;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Set;
@@ -51,6 +52,7 @@ public final class ShardResources implements AutoCloseable {
   private final ConnectionPool batchPool;
   private final RequestMemory requestMemory;
   private final DecisionStore decisions;
+  private final ReceiptStore receipts;
   private final CrossShardCommits commits;
   private final PreparedTransactionResolver resolver;
   private final AtomicLong ddlGeneration = new AtomicLong();
@@ -113,6 +115,7 @@ public final class ShardResources implements AutoCloseable {
     userCode = new UserCodeCache(catalogPool, authority, ddlCommits);
     accessGuard = primary.isExternal() ? new IndirectAccessGuard(catalogPool, authority) : null;
     decisions = new DecisionStore(primary, admission.getCommitBarrier());
+    receipts = new ReceiptStore(shardId, decisions);
     PeerShards peers = new PeerShards(node);
     resolver =
         new PreparedTransactionResolver(
@@ -120,6 +123,7 @@ public final class ShardResources implements AutoCloseable {
     collector = new DecisionCollector(shardId, decisions, peers);
     resolver.start();
     collector.start();
+    receipts.start();
   }
 
   public void runMaintenance() throws SQLException, InterruptedException {
@@ -222,6 +226,10 @@ public final class ShardResources implements AutoCloseable {
     return commits;
   }
 
+  public ReceiptStore getReceipts() {
+    return receipts;
+  }
+
   public DecisionStore getDecisions() {
     return decisions;
   }
@@ -248,6 +256,7 @@ public final class ShardResources implements AutoCloseable {
     closed = true;
     resolver.close();
     collector.close();
+    receipts.close();
     sessionPool.close();
     batchPool.close();
     catalogPool.close();

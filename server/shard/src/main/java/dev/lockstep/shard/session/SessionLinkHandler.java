@@ -19,6 +19,7 @@ import dev.lockstep.wire.link.BarrierRequest;
 import dev.lockstep.wire.link.GlobalTransactionId;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.LinkProtocol;
+import dev.lockstep.wire.link.ReceiptKey;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.TransactionAction;
 import java.io.IOException;
@@ -205,7 +206,8 @@ public final class SessionLinkHandler {
       endTransaction(
           TransactionAction.valueOf(payload.readString()),
           payload.readString(),
-          payload.hasRemaining() ? LinkProtocol.decodeShardIds(payload) : new BitSet());
+          payload.hasRemaining() ? LinkProtocol.decodeShardIds(payload) : new BitSet(),
+          payload.hasRemaining() ? ReceiptKey.decode(payload) : null);
       return null;
     } else if (request.type() == LinkProtocol.BARRIER) {
       writer.writeMessage(barrier.pollBarrier(BarrierRequest.decode(payload)).toMessage());
@@ -391,7 +393,8 @@ public final class SessionLinkHandler {
     }
   }
 
-  private void endTransaction(TransactionAction action, String argument, BitSet shardIds)
+  private void endTransaction(
+      TransactionAction action, String argument, BitSet shardIds, @Nullable ReceiptKey receiptKey)
       throws IOException, InterruptedException {
     ConnectionLease lease = session.acquireLease();
 
@@ -407,7 +410,7 @@ public final class SessionLinkHandler {
       resources.getDdlCommits().beginCommit();
     }
     try {
-      finisher.endTransaction(lease, action, argument, shardIds);
+      finisher.endTransaction(lease, action, argument, shardIds, receiptKey);
     } catch (PostgresException error) {
       lease.getConnection().recordRollback();
       writer.writeMessage(error.toMessage(BackendType.ERROR_RESPONSE));

@@ -12,8 +12,10 @@ import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.GlobalTransactionId;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.ReceiptKey;
 import dev.lockstep.wire.link.TransactionAction;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -23,28 +25,30 @@ import org.jspecify.annotations.Nullable;
 final class TransactionFinisher implements AutoCloseable {
   private static final String UNDEFINED_OBJECT = "42704";
 
-  /**
-   * A function may have changed the setting, and an acknowledged commit must have replicated. The
-   * deferred triggers have run before this assignment.
-   */
-  private static final String SYNCHRONOUS_COMMIT = "SET synchronous_commit = on;";
+  private static final BoundStatement DISCARD_SEQUENCES =
+      BoundStatement.ofReusableSql("DISCARD SEQUENCES");
+
+  /** A routine may have selected a role that cannot store a receipt. */
+  private static final BoundStatement RESTORE_ROLE =
+      BoundStatement.ofReusableSql("SET LOCAL role TO DEFAULT");
 
   /**
    * Most nextval calls write no WAL and rely on another transaction's record, and a commit without
    * WAL waits for no standby. The value may be stored on another shard, so a failover of this one
    * must not repeat it. lastval fails unless the session has used a sequence.
    */
-  private static final String REPLICATE_SEQUENCES =
-      """
-      DO $$BEGIN
-        BEGIN
-          PERFORM pg_catalog.lastval();
-        EXCEPTION WHEN insufficient_privilege THEN NULL;
-        END;
-        PERFORM pg_catalog.pg_logical_emit_message(true, 'lockstep', '');
-      EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN NULL;
-      END$$;
-      """;
+  private static final BoundStatement REPLICATE_SEQUENCES =
+      BoundStatement.ofReusableSql(
+          """
+          DO $$BEGIN
+            BEGIN
+              PERFORM pg_catalog.lastval();
+            EXCEPTION WHEN insufficient_privilege THEN NULL;
+            END;
+            PERFORM pg_catalog.pg_logical_emit_message(true, 'lockstep', '');
+          EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN NULL;
+          END$$
+          """);
 
   /** PostgreSQL exempts the deferred checks of a COMMIT from statement_timeout. */
   private static final String RUN_DEFERRED_CHECKS =
@@ -67,7 +71,11 @@ final class TransactionFinisher implements AutoCloseable {
 
   /** Throws {@link PostgresException} for the error that rolled the transaction back. */
   void endTransaction(
-      ConnectionLease lease, TransactionAction action, String argument, BitSet shardIds)
+      ConnectionLease lease,
+      TransactionAction action,
+      String argument,
+      BitSet shardIds,
+      @Nullable ReceiptKey receiptKey)
       throws IOException, InterruptedException {
 
     switch (action) {
@@ -75,9 +83,9 @@ final class TransactionFinisher implements AutoCloseable {
         lease.getConnection().runScript("ROLLBACK");
         lease.getConnection().recordRollback();
       }
-      case COMMIT -> commitAlone(lease);
+      case COMMIT -> commitAlone(lease, receiptKey);
       case PREPARE -> prepareTransaction(lease, argument, shardIds);
-      case COMMIT_WITH_DECISION -> decideTransaction(lease, argument, shardIds);
+      case COMMIT_WITH_DECISION -> decideTransaction(lease, argument, shardIds, receiptKey);
       case COMMIT_PREPARED -> {
         resources.getCommits().awaitBarriers(argument);
         finishPrepared(lease, "COMMIT", argument);
@@ -87,51 +95,84 @@ final class TransactionFinisher implements AutoCloseable {
   }
 
   /** Takes one round trip, including the reset, if the statements had no other effects. */
-  private void commitAlone(ConnectionLease lease) throws IOException {
+  private void commitAlone(ConnectionLease lease, @Nullable ReceiptKey receiptKey)
+      throws IOException {
     BackendConnection connection = lease.getConnection();
     SessionEffects.Level level = session.getEffects().confirmLevel();
+    List<BoundStatement> script = beginCommitScript(receiptKey);
     // Input in an idle transaction is the error of a terminated backend.
     if (level == SessionEffects.Level.ANY
         || session.mayLackWal()
         || connection.hasSetting("synchronous_commit")
         || connection.hasAvailableInput()) {
-      String command = (session.mayLackWal() ? REPLICATE_SEQUENCES : "") + "COMMIT";
-      commitTransaction(lease, () -> runSynchronously(lease, command));
+      if (session.mayLackWal()) {
+        script.add(REPLICATE_SEQUENCES);
+      }
+      commitTransaction(lease, () -> runSynchronously(lease, script, ConnectionLease.COMMIT));
     } else {
-      String script = level == SessionEffects.Level.NONE ? "COMMIT" : "DISCARD SEQUENCES;COMMIT";
-      commitTransaction(lease, false, () -> connection.runScript(script));
+      if (level != SessionEffects.Level.NONE) {
+        script.add(DISCARD_SEQUENCES);
+      }
+      script.add(ConnectionLease.COMMIT);
+      commitTransaction(lease, false, () -> connection.runStatements(script));
       session.getEffects().clear();
     }
   }
 
-  private void decideTransaction(ConnectionLease lease, String commitToken, BitSet shardIds)
+  /** Returns a mutable list of the statements that store the receipt {@code receiptKey}. */
+  private List<BoundStatement> beginCommitScript(@Nullable ReceiptKey receiptKey) {
+    List<BoundStatement> script = new ArrayList<>();
+    if (receiptKey != null) {
+      if (session.getEffects().confirmLevel() == SessionEffects.Level.ANY) {
+        script.add(RESTORE_ROLE);
+      }
+      script.add(resources.getReceipts().bindReceipt(receiptKey));
+    }
+    return script;
+  }
+
+  private void decideTransaction(
+      ConnectionLease lease, String commitToken, BitSet shardIds, @Nullable ReceiptKey receiptKey)
       throws IOException, InterruptedException {
     String globalId = GlobalTransactionId.fromToken(resources.getShardId(), commitToken).toString();
     try {
       resources.getCommits().beginCommit(globalId, shardIds);
-      commitTransaction(lease, () -> commitWithDecision(lease.getConnection(), commitToken));
+      commitTransaction(lease, () -> commitWithDecision(lease, commitToken, receiptKey));
     } finally {
       resources.getCommits().endCommit(globalId);
     }
   }
 
-  private static void runSynchronously(ConnectionLease lease, String command) throws IOException {
-    lease.getConnection().runScript(SYNCHRONOUS_COMMIT + command);
+  /** Runs {@code script} and then {@code commit}. The deferred triggers must have run. */
+  private void runSynchronously(
+      ConnectionLease lease, List<BoundStatement> script, BoundStatement commit)
+      throws IOException {
+    List<BoundStatement> statements = new ArrayList<>(script);
+    statements.add(ConnectionLease.ENABLE_SYNCHRONOUS_COMMIT);
+    statements.add(commit);
+    if (session.getEffects().confirmLevel() == SessionEffects.Level.ANY) {
+      // A routine may have run DEALLOCATE.
+      statements.replaceAll(TransactionFinisher::makeUnnamed);
+    }
+    lease.getConnection().runStatements(statements);
+  }
+
+  private static BoundStatement makeUnnamed(BoundStatement statement) {
+    return new BoundStatement(
+        BoundStatement.ofSql(statement.template().sql()).template(), statement.bindings());
   }
 
   /** The token is a parameter, because other clients can read the text of a running statement. */
-  private void commitWithDecision(BackendConnection connection, String commitToken)
+  private void commitWithDecision(
+      ConnectionLease lease, String commitToken, @Nullable ReceiptKey receiptKey)
       throws IOException {
-    connection.sendBind(
-        DecisionStore.RECORD_COMMIT,
-        0,
-        "",
-        BoundStatement.encodeBindings(List.of(Parameter.ofText(commitToken)), Formats.TEXT));
-    connection.sendExecute("", 0);
-    connection.sendSync();
-    connection.sendQuery(SYNCHRONOUS_COMMIT + "COMMIT");
+    List<BoundStatement> script = beginCommitScript(receiptKey);
+    script.addFirst(
+        new BoundStatement(
+            DecisionStore.RECORD_COMMIT,
+            BoundStatement.encodeBindings(List.of(Parameter.ofText(commitToken)), Formats.TEXT)));
     try {
-      connection.awaitReady(2);
+      runSynchronously(lease, script, ConnectionLease.COMMIT);
     } finally {
       resources.getDecisions().markRecordWritten();
     }
@@ -159,6 +200,10 @@ final class TransactionFinisher implements AutoCloseable {
       if (lease.getConnection().isInTransaction()) {
         lease.getConnection().runScript("ROLLBACK");
       }
+      if (error.getSqlState().equals(SqlState.INVALID_SQL_STATEMENT_NAME)) {
+        throw new LinkException(
+            LinkException.Kind.ABORTED, "a routine has deallocated the statement that commits");
+      }
       GatedSession.LockWait wait = session.findCancelledWait();
       throw wait == null ? error : wait.createError();
     }
@@ -176,7 +221,8 @@ final class TransactionFinisher implements AutoCloseable {
     resources.getResolver().addGatewayCheck(globalId, () -> !lease.isExpired());
     try {
       resources.getCommits().beginCommit(globalId, shardIds);
-      commitTransaction(lease, () -> runSynchronously(lease, command));
+      commitTransaction(
+          lease, () -> runSynchronously(lease, List.of(), BoundStatement.ofSql(command)));
     } catch (PostgresException error) {
       if (error.getSqlState().equals(SqlState.OUT_OF_MEMORY)) {
         // A shard has more sessions than max_prepared_transactions; a retry finds a free slot.

@@ -78,6 +78,14 @@ public final class DecisionStore {
       Jdbc.execute(connection, LOCAL_COMMIT);
       Jdbc.runInTransaction(connection, transaction -> Jdbc.execute(transaction, CREATE_SCHEMA));
     }
+    if (Jdbc.queryOne(
+        connection,
+        "SELECT to_regclass('lockstep_transaction.receipt_v1') IS NULL",
+        row -> row.getBoolean(1))) {
+      Jdbc.execute(connection, LOCAL_COMMIT);
+      Jdbc.runInTransaction(
+          connection, transaction -> Jdbc.execute(transaction, ReceiptStore.CREATE_OBJECTS));
+    }
   }
 
   /** Lets only the logins that can write record a commit. */
@@ -94,8 +102,10 @@ public final class DecisionStore {
     Jdbc.execute(
         connection,
         """
-        REVOKE ALL ON FUNCTION lockstep_transaction.record_commit_v1 FROM PUBLIC;
-        GRANT EXECUTE ON FUNCTION lockstep_transaction.record_commit_v1 TO %s
+        REVOKE ALL ON FUNCTION lockstep_transaction.record_commit_v1, lockstep_transaction.record_receipt_v1
+        FROM PUBLIC;
+        GRANT EXECUTE ON FUNCTION lockstep_transaction.record_commit_v1, lockstep_transaction.record_receipt_v1
+        TO %s
         """
             .formatted(writers));
   }
@@ -152,7 +162,7 @@ public final class DecisionStore {
             row -> row.getString(1)));
   }
 
-  private void confirmReplication() throws SQLException {
+  void confirmReplication() throws SQLException {
     if (!primary.replication().confirmReplication(REPLICATION_TIMEOUT)) {
       throw new SQLException("shard " + primary.shardId() + " cannot confirm replication");
     }
@@ -197,7 +207,7 @@ public final class DecisionStore {
             connection -> Jdbc.queryList(connection, sql, row -> row.getString(1), parameters)));
   }
 
-  private <T> T callWithConnection(Jdbc.TransactionBody<T> body) throws SQLException {
+  <T> T callWithConnection(Jdbc.TransactionBody<T> body) throws SQLException {
     connectionPermits.acquireUninterruptibly();
     try (Connection connection = primary.agentLogin().openConnection()) {
       Jdbc.execute(connection, LOCAL_COMMIT + "; SET lock_timeout = '1s'");

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.ReceiptKey;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
@@ -125,7 +126,7 @@ class BatchQueueTest {
     var writer = new SharedWriter(OutputStream.nullOutputStream(), () -> {});
     var request =
         new BatchRequest(
-            0,
+            new ReceiptKey(0, 0, 0),
             new BoundStatement(template, new byte[0]),
             rowHash,
             deferrable,

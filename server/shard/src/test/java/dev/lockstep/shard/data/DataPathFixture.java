@@ -261,6 +261,17 @@ final class DataPathFixture
     }
   }
 
+  /** Unless {@code replicating}, commits wait for a standby. */
+  void setReplicating(boolean replicating) throws SQLException {
+    String names = replicating ? "" : "absent";
+    this.replicating = replicating;
+    executeAsAdmin("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'");
+    executeAsAdmin("SELECT pg_reload_conf()");
+    awaitValue("SELECT length(current_setting('synchronous_standby_names'))", names.length());
+    // The checkpointer publishes the setting to committing backends.
+    executeAsAdmin("CHECKPOINT");
+  }
+
   long queryDirectly(String sql) throws SQLException {
     try (Connection connection = postgres.getAdminLogin().openConnection()) {
       return Jdbc.queryOne(connection, sql, row -> row.getLong(1));

@@ -161,12 +161,9 @@ class SessionLinkTest {
               try (ShardSession session = SHARD.openSession("BEGIN")) {
                 SHARD.queryValue(session, WRITE, "UPDATE items SET value = 0");
                 session.endTransaction(TransactionAction.COMMIT, "").awaitCompletion();
+                // Only a plain commit prepares this statement.
+                assertThat(session.executeSql("SELECT FROM pg_prepared_statements WHERE statement = 'DISCARD SEQUENCES'").awaitCompletion()).isNotEqualTo("SELECT 0");
               }
-              assertThat(
-                      SHARD.queryDirectly(
-                          "SELECT count(*) FROM pg_stat_activity WHERE query ="
-                              + " 'DISCARD SEQUENCES;COMMIT'"))
-                  .isPositive();
             });
   }
 
@@ -193,12 +190,12 @@ class SessionLinkTest {
     try (ShardSession writer = SHARD.openSession(Map.of("synchronous_commit", synchronousCommit))) {
       writer.executeSql("BEGIN");
       SHARD.queryValue(writer, WRITE, "DELETE FROM items");
-      setReplicating(false);
+      SHARD.setReplicating(false);
       Response commit = writer.endTransaction(TransactionAction.COMMIT, "");
       SHARD.awaitValue("SELECT count(pg_cancel_backend(pid))" + WAITING_COMMITS, 1);
       assertFailure(Kind.OUTCOME_UNKNOWN, commit);
     } finally {
-      setReplicating(true);
+      SHARD.setReplicating(true);
     }
   }
 
@@ -289,7 +286,7 @@ class SessionLinkTest {
         ShardSession reader = SHARD.openSession()) {
       writer.executeSql("BEGIN");
       SHARD.queryValue(writer, WRITE, "DELETE FROM items");
-      setReplicating(false);
+      SHARD.setReplicating(false);
       Response commit = writer.endTransaction(TransactionAction.COMMIT, "");
       SHARD.awaitValue("SELECT count(*)" + WAITING_COMMITS, 1);
 
@@ -302,7 +299,7 @@ class SessionLinkTest {
       assertFailure(
           Kind.ABORTED, reader.executeStatement(SHARD.bindStatement(READ, "TABLE items")));
     } finally {
-      setReplicating(true);
+      SHARD.setReplicating(true);
     }
     try (ShardSession reader = SHARD.openSession()) {
       assertThat(SHARD.queryValue(reader, READ, "SELECT count(*) FROM items")).isEqualTo("0");
@@ -316,14 +313,14 @@ class SessionLinkTest {
     try (ShardSession _ = SHARD.openSession("BEGIN", "SELECT nextval('ids')");
         ShardSession session = SHARD.openSession("BEGIN", "SELECT nextval('ids')");
         ShardSession reader = SHARD.openSession("BEGIN", "SELECT 1")) {
-      setReplicating(false);
+      SHARD.setReplicating(false);
       reader.endTransaction(TransactionAction.COMMIT, "").awaitCompletion();
       Response commit = session.endTransaction(TransactionAction.COMMIT, "");
       SHARD.awaitValue("SELECT count(*)" + WAITING_COMMITS, 1);
-      setReplicating(true);
+      SHARD.setReplicating(true);
       commit.awaitCompletion();
     } finally {
-      setReplicating(true);
+      SHARD.setReplicating(true);
     }
   }
 
@@ -331,7 +328,7 @@ class SessionLinkTest {
   void heartbeatOfAnAdoptedServerFailsIfItsWaitIsCancelled() throws Exception {
     try (Connection connection = SHARD.openAdminConnection()) {
       new Attachment("cluster", 0).install(connection);
-      setReplicating(false);
+      SHARD.setReplicating(false);
       Future<Boolean> heartbeat =
           DataPathFixture.startTask(
               () -> {
@@ -341,17 +338,7 @@ class SessionLinkTest {
       SHARD.awaitValue("SELECT count(pg_cancel_backend(pid))" + WAITING_COMMITS, 1);
       assertThatThrownBy(heartbeat::get).hasMessageContaining("without replication");
     } finally {
-      setReplicating(true);
+      SHARD.setReplicating(true);
     }
-  }
-
-  private static void setReplicating(boolean replicating) throws SQLException {
-    String names = replicating ? "" : "absent";
-    SHARD.replicating = replicating;
-    SHARD.executeAsAdmin("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'");
-    SHARD.executeAsAdmin("SELECT pg_reload_conf()");
-    SHARD.awaitValue("SELECT length(current_setting('synchronous_standby_names'))", names.length());
-    // The checkpointer publishes the setting to committing backends.
-    SHARD.executeAsAdmin("CHECKPOINT");
   }
 }

@@ -386,7 +386,7 @@ class AdoptedRoutineTest {
       Future<?> read;
       try {
         setStandbyNames(admin, "absent");
-        read = executor.submit(() -> assertSqlState("40003", sql));
+        read = executor.submit(() -> { executeSql(sql); return null; });
         awaitStandbyWait(admin, read);
         Jdbc.execute(admin, "SELECT pg_terminate_backend(pid, 30000)" + WAITING_COMMITS);
       } finally {

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /** A replicated cluster of three shards with checked traffic on a table of its own per test. */
 final class LoadedCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final int SHARD_COUNT = 3;
+  static final int SHARD_COUNT = 3;
   private static final LoadGenerator.Settings LOAD = new LoadGenerator.Settings(300, 8, 1);
 
   final TestCluster cluster = new TestCluster(ClusterLayout.ofLocalNodes(SHARD_COUNT, 3, 3, 2, 1));
