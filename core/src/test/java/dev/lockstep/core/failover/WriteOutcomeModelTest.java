@@ -52,7 +52,8 @@ class WriteOutcomeModelTest {
       List<WriteOutcome> answer) {
 
     State withShard(List<Entry> newLog, int newReplicatedCount, Writer newWriter) {
-      return new State(newLog, newReplicatedCount, newWriter, stepIndex, hasReceipt, horizon, answer);
+      return new State(
+          newLog, newReplicatedCount, newWriter, stepIndex, hasReceipt, horizon, answer);
     }
 
     State appendEntry(Entry entry, Writer newWriter) {
@@ -64,7 +65,8 @@ class WriteOutcomeModelTest {
     }
 
     State completeStep(boolean receiptRead, long horizonRead) {
-      return new State(log, replicatedCount, writer, stepIndex + 1, receiptRead, horizonRead, answer);
+      return new State(
+          log, replicatedCount, writer, stepIndex + 1, receiptRead, horizonRead, answer);
     }
 
     boolean isWrong() {
@@ -135,9 +137,11 @@ class WriteOutcomeModelTest {
 
   private static void addResolutionStep(State state, List<Step> steps, Queue<State> queue) {
     if (state.stepIndex() == steps.size()) {
-      WriteOutcome outcome = WriteOutcome.fromReceipt(state.hasReceipt(), TIMESTAMP, state.horizon());
+      WriteOutcome outcome =
+          WriteOutcome.fromReceipt(state.hasReceipt(), TIMESTAMP, state.horizon());
       queue.add(
-          new State(state.log(), state.replicatedCount(), state.writer(), 0, false, 0, List.of(outcome)));
+          new State(
+              state.log(), state.replicatedCount(), state.writer(), 0, false, 0, List.of(outcome)));
       return;
     }
     boolean deleted = state.log().contains(Entry.DELETION);
@@ -146,7 +150,8 @@ class WriteOutcomeModelTest {
         switch (steps.get(state.stepIndex())) {
           case FENCE -> next.appendEntry(Entry.FENCE, state.writer());
           case AWAIT_WRITERS -> state.writer() == Writer.CHECKED ? state : next;
-          case READ_RECEIPT -> state.completeStep(state.log().contains(Entry.COMMIT) && !deleted, 0);
+          case READ_RECEIPT ->
+              state.completeStep(state.log().contains(Entry.COMMIT) && !deleted, 0);
           case READ_HORIZON -> state.completeStep(state.hasReceipt(), deleted ? TIMESTAMP : 0);
           case CONFIRM_REPLICATION -> state.replicatedCount() < state.log().size() ? state : next;
         });

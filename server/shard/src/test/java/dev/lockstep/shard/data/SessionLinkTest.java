@@ -162,7 +162,13 @@ class SessionLinkTest {
                 SHARD.queryValue(session, WRITE, "UPDATE items SET value = 0");
                 session.endTransaction(TransactionAction.COMMIT, "").awaitCompletion();
                 // Only a plain commit prepares this statement.
-                assertThat(session.executeSql("SELECT FROM pg_prepared_statements WHERE statement = 'DISCARD SEQUENCES'").awaitCompletion()).isNotEqualTo("SELECT 0");
+                assertThat(
+                        session
+                            .executeSql(
+                                "SELECT FROM pg_prepared_statements WHERE statement = 'DISCARD"
+                                    + " SEQUENCES'")
+                            .awaitCompletion())
+                    .isNotEqualTo("SELECT 0");
               }
             });
   }

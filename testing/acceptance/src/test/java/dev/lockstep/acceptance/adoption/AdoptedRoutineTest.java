@@ -386,7 +386,12 @@ class AdoptedRoutineTest {
       Future<?> read;
       try {
         setStandbyNames(admin, "absent");
-        read = executor.submit(() -> { executeSql(sql); return null; });
+        read =
+            executor.submit(
+                () -> {
+                  executeSql(sql);
+                  return null;
+                });
         awaitStandbyWait(admin, read);
         Jdbc.execute(admin, "SELECT pg_terminate_backend(pid, 30000)" + WAITING_COMMITS);
       } finally {

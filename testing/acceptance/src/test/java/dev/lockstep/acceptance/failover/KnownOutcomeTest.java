@@ -107,7 +107,10 @@ class KnownOutcomeTest {
         connection,
         "CREATE TABLE counters (part int, id int, value bigint, PRIMARY KEY (part, id)) PARTITION"
             + " BY RANGE (part)");
-    Jdbc.execute(connection, "CREATE TABLE entries (part int, id int, token uuid DEFAULT gen_random_uuid(), PRIMARY KEY (part, token)) PARTITION BY RANGE (part)");
+    Jdbc.execute(
+        connection,
+        "CREATE TABLE entries (part int, id int, token uuid DEFAULT gen_random_uuid(), PRIMARY KEY"
+            + " (part, token)) PARTITION BY RANGE (part)");
     for (int part = 0; part < LoadedCluster.SHARD_COUNT; part++) {
       for (String table : List.of("counters", "entries")) {
         Jdbc.execute(
