@@ -44,6 +44,7 @@ final class ChangeDriver {
   private final Set<Integer> unreachableShardIds;
 
   private final IntentWriter intentWriter;
+  private final MoveWriter moveWriter;
 
   private final List<ShardReport> reports = new ArrayList<>();
   private final Map<Integer, ShardCall> shardCalls = new HashMap<>();
@@ -74,6 +75,7 @@ final class ChangeDriver {
     this.unreachableShardIds = unreachableShardIds;
 
     this.intentWriter = new IntentWriter(epoch, changeId, shardIds, environment, refreshView);
+    this.moveWriter = new MoveWriter(epoch, changeId, environment, refreshView);
     this.startedAtMillis = environment.getMonotonicMillis();
     for (int shardId : shardIds) {
       reports.add(ShardReport.of(shardId, changeId, ShardPhase.IDLE));
@@ -87,14 +89,19 @@ final class ChangeDriver {
     if (decisionReadAtMillis == null && active.change().decision() != null) {
       decisionReadAtMillis = nowMillis;
     }
-    return ChangePlanner.planTransition(
-        view,
-        active,
-        new ChangeObservations(
-            reports,
-            unreachableShardIds,
-            intentWriter.getFailure(),
-            decisionReadAtMillis == null ? 0 : nowMillis - decisionReadAtMillis));
+    Transition transition =
+        ChangePlanner.planTransition(
+            view,
+            active,
+            new ChangeObservations(
+                reports,
+                unreachableShardIds,
+                intentWriter.getFailure(),
+                decisionReadAtMillis == null ? 0 : nowMillis - decisionReadAtMillis));
+    return transition instanceof Transition.OpenVote
+            && moveWriter.isRevising(active.change().plan())
+        ? new Transition.Wait("the record of further moves", List.of())
+        : transition;
   }
 
   /** Sends the intents and steps that are due while the group awaits {@code transition}. */
@@ -103,6 +110,8 @@ final class ChangeDriver {
     if (transition instanceof Transition.RecordIntents
         && active.change().phase() == ChangePhase.SUBMITTED) {
       intentWriter.writeMissingIntents(active);
+    } else if (transition instanceof Transition.Wait && unreachableShardIds.isEmpty()) {
+      moveWriter.scheduleMoves(active, reports);
     }
     for (ShardReport report : reports) {
       Step step = ChangePlanner.planStep(epoch, active, report);

@@ -92,6 +92,14 @@ final class ChangePlanner {
       boolean isCopy = active.change().plan().strategy() == Strategy.COPY;
       return new Transition.Wait(isCopy ? "the copy and index builds" : "the preparation", copying);
     }
+    List<Integer> outdated =
+        observations.reports().stream()
+            .filter(report -> report.moveRevision() < active.change().plan().moveRevision())
+            .map(ShardReport::shardId)
+            .toList();
+    if (!outdated.isEmpty()) {
+      return new Transition.Wait("the start of further moves", outdated);
+    }
     if (controls.postponed()) {
       return new Transition.Wait("the cutover command", List.of());
     }

@@ -6,6 +6,8 @@ import dev.lockstep.core.metadata.CoordinatorView;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.StepResult;
+import dev.lockstep.core.move.PartitionLoad;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -39,4 +41,11 @@ public interface CoordinatorEnvironment {
   void sendStep(int shardId, Step step, Consumer<Optional<StepResult>> callback);
 
   void requestReport(int shardId, String changeId, Consumer<Optional<ShardReport>> callback);
+
+  /** Requests the descriptions of those of {@code partitionIds} that their owner can let move. */
+  void requestOffers(
+      int shardId,
+      String changeId,
+      List<Long> partitionIds,
+      Consumer<Optional<List<PartitionLoad>>> callback);
 }

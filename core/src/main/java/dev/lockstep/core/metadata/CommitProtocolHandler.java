@@ -32,6 +32,8 @@ final class CommitProtocolHandler {
     }
     return switch (command) {
       case CoordinatorCommand.RecordIntents intents -> recordIntents(active, intents);
+      case CoordinatorCommand.ReassignPartitions reassignment ->
+          new ReassignmentHandler(state).reassignPartitions(active, reassignment);
       case CoordinatorCommand.OpenVote _ -> openVote(active, command.timestampMillis());
       case CoordinatorCommand.DecideCommit commit -> decideCommit(active, commit);
       case CoordinatorCommand.DecideAbort abort ->

@@ -2,6 +2,7 @@ package dev.lockstep.core.metadata;
 
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.TypeName;
+import dev.lockstep.core.move.Reassignment;
 import java.util.List;
 import java.util.Map;
 
@@ -16,6 +17,16 @@ public sealed interface CoordinatorCommand extends Command {
   /** Records the intents of a batch of shards. The plan that they share is stored once. */
   @TypeName("RecordIntents")
   record RecordIntents(long epoch, String changeId, List<Integer> shardIds, long timestampMillis)
+      implements CoordinatorCommand {}
+
+  /** Adds moves to the plan if that has {@code moveRevision}, and no vote has opened yet. */
+  @TypeName("ReassignPartitions")
+  record ReassignPartitions(
+      long epoch,
+      String changeId,
+      int moveRevision,
+      List<Reassignment> reassignments,
+      long timestampMillis)
       implements CoordinatorCommand {}
 
   /** Opens the vote and freezes the partition set, for all members of a group. */

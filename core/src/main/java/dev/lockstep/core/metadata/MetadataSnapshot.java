@@ -54,7 +54,7 @@ public record MetadataSnapshot(
   /** The version from the first backup repository on. */
   public static final int REPOSITORY_FORMAT_VERSION = 6;
 
-  /** The version from the first change of several tables on. */
+  /** The version from the first change of several tables, or with scheduled moves, on. */
   public static final int GROUP_FORMAT_VERSION = 7;
 
   public static final int FORMAT_VERSION = GROUP_FORMAT_VERSION;

@@ -63,7 +63,9 @@ final class MoveHandler {
    * A moved partition has a higher id, by which a recovery prefers it to that of a lagging source.
    */
   ChangePlan allocatePartitionIds(ChangePlan plan) {
-    if (!plan.moves().isEmpty()) {
+    if (plan.isScheduled()) {
+      state.raiseFormatVersion(MetadataSnapshot.GROUP_FORMAT_VERSION);
+    } else if (!plan.moves().isEmpty()) {
       state.raiseFormatVersion(MetadataSnapshot.MOVE_FORMAT_VERSION);
     }
     return plan.withMoves(

@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  *     and the triggers run
  * @param strategy COPY or IN_PLACE
  * @param constants values evaluated once at planning time; the engine defines the keys
- * @param moves the partitions that are built on other shards. No shard is both a source and a
- *     target.
+ * @param moves the partitions that are built on other shards. At the submission, no shard is both a
+ *     source and a target.
  * @param shardPlans the plans of a convergence, whose shards start from different schemas. If there
  *     are any, {@code statements} is only display text.
  * @param waitsOnInvalidRow whether a rejected row suspends its partition's copy instead of failing
  *     the change. A release that lacks the property fails the change.
  * @param group null unless other tables share the decision. It is part of the plan so that the
  *     shards store it for a recovery of the metadata.
+ * @param moveRevision 0 if {@code moves} are fixed. Otherwise it is 1 at the submission, and grows
+ *     each time that the coordinator adds moves.
  */
 public record ChangePlan(
     List<String> statements,
@@ -32,7 +34,8 @@ public record ChangePlan(
     @OptionalField List<Move> moves,
     @OptionalField List<ShardPlan> shardPlans,
     @OptionalField boolean waitsOnInvalidRow,
-    @OptionalField @Nullable ChangeGroup group) {
+    @OptionalField @Nullable ChangeGroup group,
+    @OptionalField int moveRevision) {
   /** The plan that the shards {@code shardIds} run. */
   public record ShardPlan(List<Integer> shardIds, ChangePlan plan) {}
 
@@ -91,6 +94,32 @@ public record ChangePlan(
         null);
   }
 
+  /** Creates a plan whose moves are fixed. */
+  public ChangePlan(
+      List<String> statements,
+      Map<String, String> settings,
+      Strategy strategy,
+      String strategyReason,
+      Map<String, String> constants,
+      TableSchema resultingSchema,
+      List<Move> moves,
+      List<ShardPlan> shardPlans,
+      boolean waitsOnInvalidRow,
+      @Nullable ChangeGroup group) {
+    this(
+        statements,
+        settings,
+        strategy,
+        strategyReason,
+        constants,
+        resultingSchema,
+        moves,
+        shardPlans,
+        waitsOnInvalidRow,
+        group,
+        0);
+  }
+
   /** Returns what {@code shardId} runs: no statement if it already has a convergence's schema. */
   public ChangePlan selectShardPlan(int shardId) {
     if (shardPlans.isEmpty()) {
@@ -117,7 +146,8 @@ public record ChangePlan(
         moves,
         shardPlans,
         waitsOnInvalidRow,
-        group);
+        group,
+        moveRevision);
   }
 
   /** Returns whether the statements are known to be valid for partitions with {@code key}. */
@@ -163,10 +193,15 @@ public record ChangePlan(
         moves,
         shardPlans,
         waitsOnInvalidRow,
-        group);
+        group,
+        moveRevision);
   }
 
   public ChangePlan withMoves(List<Move> newMoves) {
+    return withMoves(newMoves, moveRevision);
+  }
+
+  public ChangePlan withMoves(List<Move> newMoves, int newRevision) {
     return new ChangePlan(
         statements,
         settings,
@@ -177,7 +212,8 @@ public record ChangePlan(
         newMoves,
         shardPlans,
         waitsOnInvalidRow,
-        group);
+        group,
+        newRevision);
   }
 
   public ChangePlan withWaitOnInvalidRow(boolean waits) {
@@ -191,7 +227,8 @@ public record ChangePlan(
         moves,
         shardPlans,
         waits,
-        group);
+        group,
+        moveRevision);
   }
 
   public ChangePlan withGroup(ChangeGroup newGroup) {
@@ -205,7 +242,8 @@ public record ChangePlan(
         moves,
         shardPlans,
         waitsOnInvalidRow,
-        newGroup);
+        newGroup,
+        moveRevision);
   }
 
   /** Returns whether the shard must hand off before the COMMIT, even if its moves are cancelled. */
@@ -217,10 +255,27 @@ public record ChangePlan(
     return moves.stream().anyMatch(move -> move.targetShardId() == shardId);
   }
 
-  /** Returns the moves from or to the shard that are not cancelled. */
+  /** Returns whether the coordinator may add moves while the change runs. */
+  public boolean isScheduled() {
+    return moveRevision > 0;
+  }
+
+  /** Returns the moves that are not cancelled. A partition has at most one. */
+  public List<Move> listActiveMoves() {
+    return moves.stream().filter(move -> !move.cancelled()).toList();
+  }
+
+  public List<Move> listIncomingMoves(int shardId) {
+    return listActiveMoves().stream().filter(move -> move.targetShardId() == shardId).toList();
+  }
+
+  public List<Move> listOutgoingMoves(int shardId) {
+    return listActiveMoves().stream().filter(move -> move.getSourceShardId() == shardId).toList();
+  }
+
+  /** Returns the active moves from or to the shard. */
   public List<Move> listMoves(int shardId) {
-    return moves.stream()
-        .filter(move -> !move.cancelled())
+    return listActiveMoves().stream()
         .filter(move -> move.getSourceShardId() == shardId || move.targetShardId() == shardId)
         .toList();
   }

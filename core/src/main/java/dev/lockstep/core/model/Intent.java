@@ -34,9 +34,11 @@ public record Intent(
 
   /** Returns the partitions whose new version this shard builds. */
   public List<Partition> listBuiltPartitions() {
-    List<Partition> moving = plan.listMoves(shardId).stream().map(Move::partition).toList();
-    return plan.isSource(shardId)
-        ? partitions.stream().filter(partition -> !moving.contains(partition)).toList()
-        : Stream.concat(partitions.stream(), moving.stream()).toList();
+    List<Partition> outgoing =
+        plan.listOutgoingMoves(shardId).stream().map(Move::partition).toList();
+    return Stream.concat(
+            partitions.stream().filter(partition -> !outgoing.contains(partition)),
+            plan.listIncomingMoves(shardId).stream().map(Move::partition))
+        .toList();
   }
 }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param voteAttempt the attempt in which a PREPARED shard voted
  * @param invalidRows the rows whose correction the shard awaits
  * @param isolationProblem why the shard can only pace its bulk work, and not isolate it
+ * @param moveRevision the {@link ChangePlan#moveRevision} that the shard has adopted
+ * @param load null unless the change is scheduled and the shard has measured it
  */
 public record ShardReport(
     int shardId,
@@ -25,7 +27,35 @@ public record ShardReport(
     boolean requiresDrain,
     @OptionalField int voteAttempt,
     @OptionalField List<InvalidRow> invalidRows,
-    @OptionalField @Nullable String isolationProblem) {
+    @OptionalField @Nullable String isolationProblem,
+    @OptionalField int moveRevision,
+    @OptionalField @Nullable BuildLoad load) {
+  /** Creates a report for a change whose moves are fixed. */
+  public ShardReport(
+      int shardId,
+      String changeId,
+      ShardPhase phase,
+      @Nullable String failure,
+      @Nullable String waitingFor,
+      List<PartitionProgress> partitions,
+      boolean requiresDrain,
+      int voteAttempt,
+      List<InvalidRow> invalidRows,
+      @Nullable String isolationProblem) {
+    this(
+        shardId,
+        changeId,
+        phase,
+        failure,
+        waitingFor,
+        partitions,
+        requiresDrain,
+        voteAttempt,
+        invalidRows,
+        isolationProblem,
+        0,
+        null);
+  }
 
   /** Creates a report without invalid rows. */
   public ShardReport(
@@ -65,5 +95,21 @@ public record ShardReport(
   /** Returns a report with no failure and no partition progress. */
   public static ShardReport of(int shardId, String changeId, ShardPhase phase) {
     return new ShardReport(shardId, changeId, phase, null, null, List.of(), false);
+  }
+
+  public ShardReport withLoad(int adoptedRevision, @Nullable BuildLoad newLoad) {
+    return new ShardReport(
+        shardId,
+        changeId,
+        phase,
+        failure,
+        waitingFor,
+        partitions,
+        requiresDrain,
+        voteAttempt,
+        invalidRows,
+        isolationProblem,
+        adoptedRevision,
+        newLoad);
   }
 }

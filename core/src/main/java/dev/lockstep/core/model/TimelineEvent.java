@@ -28,6 +28,7 @@ public record TimelineEvent(long timestampMillis, Kind kind, long epoch, String 
     CONTROL,
     TAKEOVER,
     FAILOVER,
+    REASSIGNED,
     VOTE_OPENED,
     DECIDED,
     FINISHED

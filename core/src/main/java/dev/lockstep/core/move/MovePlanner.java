@@ -25,8 +25,11 @@ public final class MovePlanner {
   /** Each moving partition has its own connections, and the handoff drains all at once. */
   public static final int MAX_MOVES_PER_SOURCE = 48;
 
+  /** Every shard reads all moves of a running change twice a second, so no further one is added. */
+  public static final int MAX_MOVE_COUNT = 300;
+
   /** The hosts of a target have at most this share of a busy shard's writes. */
-  private static final double MAX_TARGET_WRITE_SHARE = 0.25;
+  static final double MAX_TARGET_WRITE_SHARE = 0.25;
 
   /**
    * A partition with a larger share of the moving writes is placed by its writes, not by its size.
@@ -34,7 +37,7 @@ public final class MovePlanner {
   private static final double MIN_BUSY_PARTITION_SHARE = 0.02;
 
   /** An index build costs about this share of a copy. */
-  private static final double IN_PLACE_WORK_RATIO = 0.2;
+  static final double IN_PLACE_WORK_RATIO = 0.2;
 
   /** Following and verifying a busy partition costs about this multiple of a plain copy. */
   private static final double BUSY_PARTITION_WORK_RATIO = 4;
@@ -67,7 +70,9 @@ public final class MovePlanner {
         switch (relocation) {
           case NEVER -> List.of();
           case AUTO ->
-              shards.stream().filter(shard -> isBusy(shard.writesPerSecond(), shard)).toList();
+              shards.stream()
+                  .filter(shard -> isBusy(shard.writesPerSecond(), shard.processorCount()))
+                  .toList();
           case ALWAYS ->
               shards.stream()
                   .max(
@@ -194,11 +199,11 @@ public final class MovePlanner {
         .anyMatch(
             target ->
                 target.processorCount() >= source.processorCount()
-                    || !isBusy(source.writesPerSecond(), target));
+                    || !isBusy(source.writesPerSecond(), target.processorCount()));
   }
 
-  private static boolean isBusy(double writesPerSecond, ShardLoad shard) {
-    return writesPerSecond >= BUSY_WRITES_PER_PROCESSOR * shard.processorCount();
+  static boolean isBusy(double writesPerSecond, int processorCount) {
+    return writesPerSecond >= BUSY_WRITES_PER_PROCESSOR * processorCount;
   }
 
   private void addLoad(ShardLoad shard, double writesPerSecond, double bytes) {

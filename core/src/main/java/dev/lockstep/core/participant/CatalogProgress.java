@@ -1,6 +1,7 @@
 package dev.lockstep.core.participant;
 
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.DropRecord;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.Table;
@@ -35,11 +36,13 @@ public final class CatalogProgress {
 
   /**
    * A partition that moves to the shard and is dropped before the shard reads either catalog leaves
-   * {@code partitions} equal, but its swap still attaches it.
+   * {@code partitions} equal, but its swap still attaches it. So does one that the shard created
+   * just before a crash, and that was dropped before its restart.
    *
    * @param lastMoveVersion the newest schema version that moved a partition to or from the shard
+   * @param lastDropVersion the newest catalog version that dropped a partition of the shard
    */
-  public record Layout(List<Partition> partitions, long lastMoveVersion) {}
+  public record Layout(List<Partition> partitions, long lastMoveVersion, long lastDropVersion) {}
 
   private final int shardId;
 
@@ -58,7 +61,7 @@ public final class CatalogProgress {
       tables.put(
           table.tableId(),
           new TableProgress(
-              getLayout(table), catalog.version(), storedVersion, storedVersion, null));
+              getLayout(catalog, table), catalog.version(), storedVersion, storedVersion, null));
     }
   }
 
@@ -89,7 +92,7 @@ public final class CatalogProgress {
     }
     Map<Long, TableProgress> updated = new HashMap<>();
     for (Table table : catalog.tables()) {
-      Layout layout = getLayout(table);
+      Layout layout = getLayout(catalog, table);
       TableProgress previous =
           tables.getOrDefault(table.tableId(), new TableProgress(layout, version, 0, 0, null));
       long changedVersion = previous.layout().equals(layout) ? previous.changedVersion() : version;
@@ -128,12 +131,17 @@ public final class CatalogProgress {
     }
   }
 
-  private Layout getLayout(Table table) {
+  private Layout getLayout(Catalog catalog, Table table) {
     return new Layout(
         table.partitions(),
         table.history().stream()
             .filter(revision -> !revision.plan().listMoves(shardId).isEmpty())
             .mapToLong(SchemaRevision::schemaVersion)
+            .max()
+            .orElse(0),
+        catalog.drops().stream()
+            .filter(drop -> drop.tableId() == table.tableId() && drop.concernsShard(shardId))
+            .mapToLong(DropRecord::catalogVersion)
             .max()
             .orElse(0));
   }

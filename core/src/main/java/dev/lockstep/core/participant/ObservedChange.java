@@ -14,6 +14,7 @@ import dev.lockstep.core.model.ShardPhase;
  *     about it
  * @param handedOff whether this source or an earlier primary may have sent the handoff vote of
  *     {@code voteAttempt}; it then does not serve the table
+ * @param moveRevision that of the stored plan
  */
 public record ObservedChange(
     String changeId,
@@ -23,8 +24,9 @@ public record ObservedChange(
     boolean marked,
     int voteAttempt,
     boolean coveredByView,
-    boolean handedOff) {
-  /** Creates the observation of a shard that has not handed off. */
+    boolean handedOff,
+    int moveRevision) {
+  /** Creates the observation of a shard that has neither moves nor handed off. */
   public ObservedChange(
       String changeId,
       long tableId,
@@ -33,7 +35,7 @@ public record ObservedChange(
       boolean marked,
       int voteAttempt,
       boolean coveredByView) {
-    this(changeId, tableId, sourceVersion, phase, marked, voteAttempt, coveredByView, false);
+    this(changeId, tableId, sourceVersion, phase, marked, voteAttempt, coveredByView, false, 0);
   }
 
   boolean isRunning() {

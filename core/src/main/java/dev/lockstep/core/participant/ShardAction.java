@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  */
 public enum ShardAction {
   BEGIN(ShardPhase.COPYING),
+  /** Adopts the moves that the coordinator has added, or given another target. */
+  REVISE_MOVES(ShardPhase.COPYING),
   DRAIN(ShardPhase.COPYING),
   PREPARE(ShardPhase.PREPARED),
   /** A source stops serving the table, drains into its targets, and sends its handoff vote. */
@@ -36,14 +38,18 @@ public enum ShardAction {
 
   /** Returns whether the action brings a change closer to its vote. */
   public boolean precedesVote() {
-    return this == BEGIN || this == DRAIN || this == PREPARE || this == HAND_OFF;
+    return this == BEGIN
+        || this == REVISE_MOVES
+        || this == DRAIN
+        || this == PREPARE
+        || this == HAND_OFF;
   }
 
   /** Returns whether the transition is legal from {@code phase}. READY is stored as COPYING. */
   public boolean isLegalFrom(ShardPhase phase) {
     return switch (this) {
       case BEGIN -> phase == ShardPhase.IDLE;
-      case DRAIN, PREPARE -> phase == ShardPhase.COPYING || phase == ShardPhase.READY;
+      case REVISE_MOVES, DRAIN, PREPARE -> phase == ShardPhase.COPYING || phase == ShardPhase.READY;
       case CLEAN_UP -> phase == ShardPhase.COMMITTED || phase == ShardPhase.ABORTED;
       case HAND_OFF, CLOSE_VOTE, WITHDRAW, SWAP -> phase == ShardPhase.PREPARED;
       case ROLL_BACK -> phase != ShardPhase.COMMITTED && phase != ShardPhase.ABORTED;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * IDLE -BEGIN-&gt; COPYING -DRAIN-&gt; COPYING -PREPARE-&gt; PREPARED -SWAP-&gt; COMMITTED -CLEAN_UP
  *               COPYING &lt;-WITHDRAW- PREPARED
+ * COPYING -REVISE_MOVES-&gt; COPYING
  * PREPARED -HAND_OFF-&gt; PREPARED -CLOSE_VOTE-&gt; PREPARED, on the source of moves
  * IDLE, COPYING or PREPARED -ROLL_BACK-&gt; ABORTED -CLEAN_UP
  * </pre>
@@ -80,12 +81,24 @@ final class TablePlanner {
         || changes.stream().anyMatch(other -> other.isRunning() && !other.equals(change))) {
       return null;
     }
+    boolean hasCatalog =
+        table.catalogVersion() >= view.catalogVersion()
+            || (record.decision() != null && defersCatalog(table, record, view));
+    if (lacksMoves(change, record)) {
+      // No step may precede this: a yes vote covers every move of the plan.
+      return hasCatalog ? ShardAction.REVISE_MOVES : null;
+    }
     if (record.decision() != null) {
-      return table.catalogVersion() >= view.catalogVersion() || defersCatalog(table, record, view)
-          ? planRebuild(change.phase())
-          : null;
+      return hasCatalog ? planRebuild(change.phase()) : null;
     }
     return step != null && table.catalogVersion() >= step.catalogVersion() ? step.action() : null;
+  }
+
+  private static boolean lacksMoves(ObservedChange change, ShardChange record) {
+    Intent intent = record.intent();
+    return intent != null
+        && ShardAction.REVISE_MOVES.isLegalFrom(change.phase())
+        && change.moveRevision() < intent.plan().moveRevision();
   }
 
   /** Returns whether the table gets the catalog's partitions only after the swap of a move. */

@@ -21,6 +21,7 @@ import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.StepResult;
+import dev.lockstep.core.move.PartitionLoad;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -163,6 +164,15 @@ class ChangeDriverTest implements CoordinatorEnvironment {
   public void sendStep(int shardId, Step step, Consumer<Optional<StepResult>> callback) {
     requestReport(
         shardId, "change", report -> callback.accept(report.map(StepResult.Applied::new)));
+  }
+
+  @Override
+  public void requestOffers(
+      int shardId,
+      String changeId,
+      List<Long> partitionIds,
+      Consumer<Optional<List<PartitionLoad>>> callback) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.lockstep.core.model.CoordinatorLease;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.StepResult;
+import dev.lockstep.core.move.PartitionLoad;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -207,6 +208,15 @@ class LeaseTest {
 
     @Override
     public void sendStep(int shardId, Step step, Consumer<Optional<StepResult>> callback) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void requestOffers(
+        int shardId,
+        String changeId,
+        List<Long> partitionIds,
+        Consumer<Optional<List<PartitionLoad>>> callback) {
       throw new UnsupportedOperationException();
     }
 

@@ -1,21 +1,30 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.ChangePlan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** What a client is told about a move. */
-public record MoveSummary(String partition, int sourceShardId, int targetShardId) {
+/** What a client is told about a move. Only one that was added later has a {@code reason}. */
+public record MoveSummary(
+    String partition,
+    int sourceShardId,
+    int targetShardId,
+    @OptionalField @Nullable String reason) {
   public static List<MoveSummary> listMoves(ChangePlan plan) {
-    return plan.moves().stream()
-        .filter(move -> !move.cancelled())
+    return plan.listActiveMoves().stream()
         .map(
             move ->
                 new MoveSummary(
-                    move.partition().name(), move.getSourceShardId(), move.targetShardId()))
+                    move.partition().name(),
+                    move.getSourceShardId(),
+                    move.targetShardId(),
+                    move.reason()))
         .toList();
   }
 
   public String formatText() {
-    return "%s: shard %d to shard %d".formatted(partition, sourceShardId, targetShardId);
+    return "%s: shard %d to shard %d".formatted(partition, sourceShardId, targetShardId)
+        + (reason == null ? "" : ", because " + reason);
   }
 }

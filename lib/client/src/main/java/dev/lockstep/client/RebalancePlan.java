@@ -19,7 +19,7 @@ public record RebalancePlan(List<PlannedMove> moves, List<String> obstacles) {
     public String formatText() {
       return "%s (%,d bytes, %.0f writes/s)"
           .formatted(
-              new MoveSummary(partition, sourceShardId, targetShardId).formatText(),
+              new MoveSummary(partition, sourceShardId, targetShardId, null).formatText(),
               bytes,
               writesPerSecond);
     }

@@ -7,6 +7,8 @@ import dev.lockstep.core.metadata.CoordinatorView;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.StepResult;
+import dev.lockstep.core.move.PartitionLoad;
+import java.util.List;
 
 /** The blocking remote calls of a coordinator. A failed call throws. Thread-safe. */
 public interface CoordinatorTransport {
@@ -19,4 +21,6 @@ public interface CoordinatorTransport {
   StepResult sendStep(int shardId, Step step);
 
   ShardReport requestReport(int shardId, String changeId);
+
+  List<PartitionLoad> requestOffers(int shardId, String changeId, List<Long> partitionIds);
 }

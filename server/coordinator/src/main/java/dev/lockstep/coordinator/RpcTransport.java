@@ -2,6 +2,7 @@ package dev.lockstep.coordinator;
 
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.OfferMethods;
 import dev.lockstep.client.ShardClient;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.common.ClusterConfig;
@@ -18,11 +19,13 @@ import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.StepResult;
+import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,9 @@ public final class RpcTransport implements CoordinatorTransport {
 
   private static final Duration PROBE_TIMEOUT =
       Duration.ofMillis(CoordinatorEnvironment.PROBE_TIMEOUT_MILLIS);
+
+  /** The shard that is asked for offers is a slow one. */
+  private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(30);
 
   private final RpcClient rpc;
   private final ClusterConfig cluster;
@@ -128,5 +134,16 @@ public final class RpcTransport implements CoordinatorTransport {
         ShardMethods.GET_REPORT,
         new ShardMethods.ReportRequest(shardId, changeId),
         SHARD_TIMEOUT);
+  }
+
+  @Override
+  public List<PartitionLoad> requestOffers(int shardId, String changeId, List<Long> partitionIds) {
+    return shards
+        .call(
+            shardId,
+            OfferMethods.OFFER_PARTITIONS,
+            new OfferMethods.OfferRequest(shardId, changeId, partitionIds),
+            OFFER_TIMEOUT)
+        .partitions();
   }
 }

@@ -8,6 +8,7 @@ import dev.lockstep.core.metadata.CoordinatorView;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.StepResult;
+import dev.lockstep.core.move.PartitionLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -72,6 +73,15 @@ final class ThreadedEnvironment implements CoordinatorEnvironment {
   public void requestReport(
       int shardId, String changeId, Consumer<Optional<ShardReport>> callback) {
     startCall(() -> transport.requestReport(shardId, changeId), callback);
+  }
+
+  @Override
+  public void requestOffers(
+      int shardId,
+      String changeId,
+      List<Long> partitionIds,
+      Consumer<Optional<List<PartitionLoad>>> callback) {
+    startCall(() -> transport.requestOffers(shardId, changeId, partitionIds), callback);
   }
 
   @Override

@@ -145,7 +145,8 @@ final class SnapshotRebuilder {
   }
 
   private static int selectFormatVersion(List<Change> changes, Membership membership) {
-    if (changes.stream().anyMatch(change -> change.plan().group() != null)) {
+    if (changes.stream()
+        .anyMatch(change -> change.plan().group() != null || change.plan().isScheduled())) {
       return MetadataSnapshot.GROUP_FORMAT_VERSION;
     }
     return membership.version() == 0
@@ -239,7 +240,14 @@ final class SnapshotRebuilder {
                     records.containsKey(changeId)
                         ? createChange(changeId, records.get(changeId))
                         : change);
-    return finishChange(undecided, decision);
+    // The surviving log can precede the moves for which the shards have voted.
+    ChangePlan storedPlan =
+        createChange(changeId, records.getOrDefault(changeId, List.of())).plan();
+    return finishChange(
+        storedPlan.moveRevision() > undecided.plan().moveRevision()
+            ? undecided.withPlan(storedPlan)
+            : undecided,
+        decision);
   }
 
   /** Replaces the presumed aborts in {@code changes} that a client may have seen as COMMITTED. */
@@ -376,7 +384,7 @@ final class SnapshotRebuilder {
         records.stream()
             .map(ShardChange::intent)
             .filter(Objects::nonNull)
-            .findFirst()
+            .max(Comparator.comparingInt(stored -> stored.plan().moveRevision()))
             .orElse(new Intent(changeId, 0, 0, "", 0, 0, ChangePlan.EMPTY, List.of()));
     return new Change(
         changeId,

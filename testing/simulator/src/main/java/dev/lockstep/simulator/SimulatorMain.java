@@ -35,6 +35,9 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--moves", description = "Let the changes move partitions.")
   boolean moves;
 
+  @Option(names = "--added-moves", description = "Also add moves to running changes.")
+  boolean addedMoves;
+
   @Option(names = "--groups", description = "Simulate changes of several tables.")
   boolean groups;
 
@@ -64,6 +67,8 @@ public final class SimulatorMain implements Callable<Integer> {
   private Consumer<Scheduler> selectSimulation() {
     if (failover) {
       return FailoverSimulation::run;
+    } else if (addedMoves) {
+      return scheduler -> ChangeSimulation.runWithAddedMoves(scheduler, shardCount);
     } else if (groups) {
       return scheduler -> ChangeSimulation.runWithGroups(scheduler, shardCount);
     }

@@ -56,6 +56,22 @@ class ChangeSimulationTest {
   }
 
   @Test
+  void promisesHoldWhileMovesAreAdded() {
+    SeedRunner.Summary summary =
+        SeedRunner.runSeeds(
+            1, 2_000, scheduler -> ChangeSimulation.runWithAddedMoves(scheduler, 4));
+    assertThat(summary.failures())
+        .as("replay with bin/simulate --added-moves --trace --seed SEED")
+        .isEmpty();
+    assertThat(summary.counters())
+        .containsKeys(
+            "REVISE_MOVES",
+            "committed move: a random choice",
+            "committed move: builds slow the hot rows of shard N",
+            "committed move to a source");
+  }
+
+  @Test
   void promisesHoldAcrossTheTablesOfAGroup() {
     SeedRunner.Summary summary =
         SeedRunner.runSeeds(1, 2_000, scheduler -> ChangeSimulation.runWithGroups(scheduler, 4));

@@ -60,6 +60,7 @@ public final class StepLog {
           case SWAP -> "Commit";
           case ROLL_BACK -> "Abort";
           case WITHDRAW -> "Withdraw";
+          case REVISE_MOVES -> "ReviseMoves";
           case HAND_OFF, CLOSE_VOTE -> "HandOff";
           case CLEAN_UP -> "CleanUp";
           case BEGIN, DRAIN, PREPARE -> "Rebuild";

@@ -156,7 +156,14 @@ final class MoveFixture implements PeerServers, AutoCloseable {
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     Move move =
         new Move(
-            partition, KeyType.INTEGER, indexNames, 1, partition.partitionId(), false, List.of());
+            partition,
+            KeyType.INTEGER,
+            indexNames,
+            1,
+            partition.partitionId(),
+            false,
+            List.of(),
+            null);
     plan =
         (ddl.isEmpty() ? ChangePlan.EMPTY : table.setStrategy(strategy).planChange(ddl, Map.of()))
             .withMoves(List.of(move));

@@ -92,7 +92,12 @@ final class LocalChange {
         current.phase() != ShardPhase.IDLE,
         current.record().voteAttempt(),
         coveredByView,
-        isHandedOff());
+        isHandedOff(),
+        getMoveRevision(current));
+  }
+
+  private static int getMoveRevision(StoredState.StoredChange change) {
+    return Objects.requireNonNull(change.record().intent()).plan().moveRevision();
   }
 
   ShardPhase getPhase() {

@@ -16,6 +16,7 @@ import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.StepResult;
+import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.rpc.MonitoringServer;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcClient;
@@ -125,6 +126,11 @@ public final class BreakpointCoordinator implements CoordinatorTransport {
   @Override
   public ShardReport requestReport(int shardId, String changeId) {
     return delegate.requestReport(shardId, changeId);
+  }
+
+  @Override
+  public List<PartitionLoad> requestOffers(int shardId, String changeId, List<Long> partitionIds) {
+    return delegate.requestOffers(shardId, changeId, partitionIds);
   }
 
   @Override

@@ -1,11 +1,13 @@
 package dev.lockstep.simulator.change;
 
 import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
+import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.metadata.ActiveChange;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.simulator.kernel.NodeFaults;
 import dev.lockstep.simulator.kernel.Scheduler;
 import java.util.Set;
@@ -46,6 +48,26 @@ public final class ChangeSimulation {
     simulation.cluster.movesPartitions = scheduler.drawBoolean(0.5);
     new SimulatedJoinClient(simulation.cluster).start();
     runPhases(simulation);
+  }
+
+  /** Like {@link #runWithMoves}, with moves that are added while a change runs. */
+  public static void runWithAddedMoves(Scheduler scheduler, int shardCount) {
+    ChangeSimulation simulation = new ChangeSimulation(scheduler, shardCount);
+    simulation.cluster.movesPartitions = true;
+    simulation.cluster.addsMoves = true;
+    simulation.cluster.submitsGroups = scheduler.drawBoolean(0.25);
+    runPhases(simulation);
+    for (Change change : simulation.cluster.checker.getMetadata().changes()) {
+      for (Move move : change.plan().moves()) {
+        if (change.state() == ChangeState.COMMITTED && move.isAdded()) {
+          scheduler.incrementCounter(
+              "committed move: " + requireNonNull(move.reason()).replaceAll("\\d+", "N"));
+          if (change.plan().isSource(move.targetShardId())) {
+            scheduler.incrementCounter("committed move to a source");
+          }
+        }
+      }
+    }
   }
 
   private static void runPhases(ChangeSimulation simulation) {

@@ -152,6 +152,12 @@ final class PromiseChecker {
             "P1: COMMIT was decided while a shard was not prepared",
             shardId,
             change);
+        checkInvariant(
+            shardData.apply(shardId).getMarker(change.changeId()).moveRevision()
+                == change.plan().moveRevision(),
+            "P5: a shard voted without all moves of the plan",
+            shardId,
+            change);
       }
     }
     if (change.state() == ChangeState.COMMITTED) {
@@ -179,7 +185,7 @@ final class PromiseChecker {
               "P8: a shard was marked without a durable intent",
               shardId,
               changeId);
-      case DRAIN, PREPARE, HAND_OFF, CLOSE_VOTE, CLEAN_UP -> {}
+      case REVISE_MOVES, DRAIN, PREPARE, HAND_OFF, CLOSE_VOTE, CLEAN_UP -> {}
       case WITHDRAW ->
           checkInvariant(
               !change.hasOutcome(Outcome.COMMIT),

@@ -51,8 +51,13 @@ record ShardData(
 
   /** The marker of a change or, unless {@code marked} is set, its tombstone. */
   record Marker(
-      long tableId, ShardPhase phase, boolean marked, int voteAttempt, BigInteger shadowRows) {
-    static final Marker NONE = new Marker(0, ShardPhase.IDLE, false, 0, BigInteger.ZERO);
+      long tableId,
+      ShardPhase phase,
+      boolean marked,
+      int voteAttempt,
+      int moveRevision,
+      BigInteger shadowRows) {
+    static final Marker NONE = new Marker(0, ShardPhase.IDLE, false, 0, 0, BigInteger.ZERO);
   }
 
   TableData getTable(long tableId) {
@@ -126,6 +131,7 @@ record ShardData(
             marker.phase(),
             true,
             marker.voteAttempt(),
+            marker.moveRevision(),
             marker.shadowRows().or(rows)));
   }
 
@@ -152,7 +158,8 @@ record ShardData(
     return withTable(change.tableId(), new TableData(table.schemaVersion(), liveRows, partitions));
   }
 
-  ShardData applyOperation(Operation operation, long targetVersion, int voteAttempt) {
+  ShardData applyOperation(
+      Operation operation, long targetVersion, int voteAttempt, int moveRevision) {
     ShardAction action = operation.action();
     TableData table = getTable(operation.tableId());
     Marker marker = getMarker(operation.changeId());
@@ -167,6 +174,9 @@ record ShardData(
             action.getTargetPhase(marker.phase()),
             action == ShardAction.BEGIN || (marker.marked() && action != ShardAction.CLEAN_UP),
             voteAttempt,
+            action == ShardAction.BEGIN || action == ShardAction.REVISE_MOVES
+                ? moveRevision
+                : marker.moveRevision(),
             action == ShardAction.PREPARE ? table.liveRows() : BigInteger.ZERO));
   }
 

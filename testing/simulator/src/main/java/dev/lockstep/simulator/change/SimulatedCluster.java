@@ -36,6 +36,9 @@ final class SimulatedCluster {
   /** Whether the changes of the operator have moves, and gateways route writes by partition. */
   boolean movesPartitions;
 
+  /** Whether moves are also added to running changes. */
+  boolean addsMoves;
+
   /** Whether the operator also submits changes of both tables. */
   boolean submitsGroups;
 
@@ -113,7 +116,7 @@ final class SimulatedCluster {
   }
 
   int drawCopyMillis() {
-    return profile == FaultProfile.NONE ? 0 : scheduler.drawInt(1_000);
+    return profile == FaultProfile.NONE ? 0 : scheduler.drawInt(addsMoves ? 3_000 : 1_000);
   }
 
   /** About one in ten protocol phases has a shard that waits seconds for a lock. */

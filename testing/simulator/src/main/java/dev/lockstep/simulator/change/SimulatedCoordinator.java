@@ -12,7 +12,10 @@ import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.StepResult;
+import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.simulator.kernel.SimulatedNode;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +89,22 @@ final class SimulatedCoordinator extends SimulatedNode implements CoordinatorEnv
         shard,
         SHARD_TIMEOUT_MILLIS,
         reply -> shard.sendReport(changeId, reply),
+        wrapCallback(callback));
+  }
+
+  @Override
+  public void requestOffers(
+      int shardId,
+      String changeId,
+      List<Long> partitionIds,
+      Consumer<Optional<List<PartitionLoad>>> callback) {
+    cluster.network.call(
+        this,
+        cluster.shards.get(shardId),
+        SHARD_TIMEOUT_MILLIS,
+        reply ->
+            reply.accept(
+                partitionIds.stream().map(id -> new PartitionLoad(id, 0, 0, Map.of())).toList()),
         wrapCallback(callback));
   }
 

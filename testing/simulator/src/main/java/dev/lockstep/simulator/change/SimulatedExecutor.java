@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -146,8 +147,11 @@ final class SimulatedExecutor {
                     data.getTable(tableId).schemaVersion(),
                     getCatalogProgress().getAppliedVersion(tableId)),
             shard.getMonotonicMillis())) {
+      Optional<ShardChange> record = view.findChange(operation.changeId());
       runOperation(
-          operation, view.findChange(operation.changeId()).map(ShardChange::voteAttempt).orElse(0));
+          operation,
+          record.map(ShardChange::voteAttempt).orElse(0),
+          record.map(ShardChange::intent).map(intent -> intent.plan().moveRevision()).orElse(0));
     }
     stepReplies.stream()
         .filter(reply -> !operations.hasStep(reply.changeId()))
@@ -166,7 +170,8 @@ final class SimulatedExecutor {
         marker.marked(),
         marker.voteAttempt(),
         requestedIds.contains(changeId) || view.findChange(changeId).isPresent(),
-        handoff.isHandedOff(changeId));
+        handoff.isHandedOff(changeId),
+        marker.moveRevision());
   }
 
   private void sendOnce(StepReply reply) {
@@ -175,7 +180,7 @@ final class SimulatedExecutor {
     }
   }
 
-  private void runOperation(Operation operation, int voteAttempt) {
+  private void runOperation(Operation operation, int voteAttempt, int moveRevision) {
     OperationFault attempt =
         fault != null && fault.operation().equals(operation)
             ? fault
@@ -189,7 +194,7 @@ final class SimulatedExecutor {
         () -> {
           OperationResult result =
               attempt.result() instanceof OperationResult.Done
-                  ? commitOperation(operation, voteAttempt)
+                  ? commitOperation(operation, voteAttempt, moveRevision)
                   : attempt.result();
           Change change = cluster.checker.getChange(operation.changeId());
           if (result instanceof OperationResult.Done
@@ -221,7 +226,7 @@ final class SimulatedExecutor {
     }
   }
 
-  private OperationResult commitOperation(Operation operation, int voteAttempt) {
+  private OperationResult commitOperation(Operation operation, int voteAttempt, int moveRevision) {
     ShardData data = shard.getData();
     Step step = operations.findAuthorizingStep(operation).orElse(null);
     if (step != null && Participant.isFenced(step.epoch(), data.storedEpoch())) {
@@ -232,14 +237,17 @@ final class SimulatedExecutor {
     }
     checkInvariant(
         operation.action().isLegalFrom(data.getMarker(operation.changeId()).phase())
-            && (step != null || !operation.action().precedesVote()),
+            && (step != null
+                || !operation.action().precedesVote()
+                || operation.action() == ShardAction.REVISE_MOVES),
         "P6: a shard ran an illegal or unrequested operation",
         shardId,
         operation);
     cluster.scheduler.recordEvent(operation.action().name(), shardId, operation.changeId());
     cluster.checker.checkAction(shardId, operation.action(), operation.changeId(), data);
     Change change = cluster.checker.getChange(operation.changeId());
-    ShardData updated = data.applyOperation(operation, change.targetVersion(), voteAttempt);
+    ShardData updated =
+        data.applyOperation(operation, change.targetVersion(), voteAttempt, moveRevision);
     shard.commitData(
         switch (operation.action()) {
           case HAND_OFF, CLOSE_VOTE -> data;
@@ -249,7 +257,9 @@ final class SimulatedExecutor {
     if (operation.action() == ShardAction.PREPARE) {
       handoff.recordPreparation(operation.changeId());
     }
-    if (operation.action() == ShardAction.BEGIN) {
+    if (operation.action() == ShardAction.BEGIN
+        || (operation.action() == ShardAction.REVISE_MOVES && change.plan().isTarget(shardId))) {
+      copiedChangeIds.remove(operation.changeId());
       startCopy(operation.changeId());
     }
     // The reply to the commit can be lost.

@@ -4,6 +4,8 @@ import dev.lockstep.core.metadata.ActiveChange;
 import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.CoordinatorCommand;
+import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ChangeControls;
@@ -14,6 +16,8 @@ import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.move.PartitionLoad;
+import dev.lockstep.core.move.Reassignment;
 import dev.lockstep.simulator.kernel.SimulatedNode;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +50,9 @@ final class SimulatedOperator extends SimulatedNode {
   private void sendRequest(Catalog catalog, Table table) {
     if (cluster.movesPartitions && table.partitions().size() < 4) {
       cluster.metadata.executeCommand(this, drawPartitionCommand(table), _ -> {});
+    }
+    if (cluster.addsMoves && !table.partitions().isEmpty()) {
+      reassignPartition(table);
     }
     Command command =
         switch (scheduler.drawInt(6)) {
@@ -94,9 +101,34 @@ final class SimulatedOperator extends SimulatedNode {
         0);
   }
 
+  /** Stands for a scheduler with any policy, whose command can arrive at any time. */
+  private void reassignPartition(Table table) {
+    MetadataSnapshot metadata = cluster.checker.getMetadata();
+    for (ActiveChange active : metadata.activeChanges()) {
+      if (active.change().tableId() == table.tableId() && scheduler.drawBoolean(0.5)) {
+        long partitionId = scheduler.drawElement(table.partitions()).partitionId();
+        cluster.metadata.executeCommand(
+            this,
+            new CoordinatorCommand.ReassignPartitions(
+                metadata.lease().epoch(),
+                active.change().changeId(),
+                active.change().plan().moveRevision(),
+                List.of(
+                    new Reassignment(
+                        new PartitionLoad(partitionId, 0, 0, Map.of()),
+                        scheduler.drawInt(cluster.shards.size()),
+                        "a random choice")),
+                0),
+            _ -> {});
+      }
+    }
+  }
+
   private ChangePlan drawPlan(Table table) {
     return cluster.movesPartitions
-        ? ChangePlan.EMPTY.withMoves(drawMoves(table))
+        ? ChangePlan.EMPTY.withMoves(
+            cluster.addsMoves && scheduler.drawBoolean(0.5) ? List.of() : drawMoves(table),
+            cluster.addsMoves ? 1 : 0)
         : ChangePlan.EMPTY;
   }
 

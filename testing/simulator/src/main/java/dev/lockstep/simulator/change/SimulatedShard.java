@@ -2,6 +2,9 @@ package dev.lockstep.simulator.change;
 
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.ShardView;
+import dev.lockstep.core.model.BuildLoad;
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.core.model.PartitionProgress;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -133,15 +137,39 @@ final class SimulatedShard extends SimulatedNode {
   void sendReport(String changeId, Consumer<ShardReport> reply) {
     ShardReport report =
         new ShardReport(
-            shardId,
-            changeId,
-            executor.getPhase(changeId),
-            executor.hasFailed(changeId) ? "a row violates the new schema" : null,
-            null,
-            List.of(),
-            false,
-            getData().getMarker(changeId).voteAttempt());
+                shardId,
+                changeId,
+                executor.getPhase(changeId),
+                executor.hasFailed(changeId) ? "a row violates the new schema" : null,
+                null,
+                listProgress(changeId),
+                false,
+                getData().getMarker(changeId).voteAttempt())
+            .withLoad(getData().getMarker(changeId).moveRevision(), createLoad(changeId));
     storage.confirmReplication(this, () -> reply.accept(report));
+  }
+
+  private List<PartitionProgress> listProgress(String changeId) {
+    PartitionPhase phase =
+        executor.getPhase(changeId) == ShardPhase.COPYING
+            ? PartitionPhase.PENDING
+            : PartitionPhase.READY;
+    return getData().getTable(getData().getMarker(changeId).tableId()).partitions().stream()
+        .map(partition -> new PartitionProgress(partition.partitionId(), phase, 0, 1))
+        .toList();
+  }
+
+  /** For each change, some shards have an obstacle, so that the coordinator moves their builds. */
+  private BuildLoad createLoad(String changeId) {
+    boolean hasObstacle = Math.floorMod(changeId.hashCode() + shardId, 3) == 0;
+    return new BuildLoad(
+        Set.of(getName()),
+        1,
+        0,
+        Map.of(),
+        Long.MAX_VALUE,
+        1,
+        hasObstacle ? BuildLoad.Obstacle.HOT_ROWS : null);
   }
 
   /** Runs a statement, and replies with the schema version that it saw, or empty for a refusal. */

@@ -1,0 +1,105 @@
+package dev.lockstep.core.move;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * When a {@link HostGroup} finishes, while a round of planning takes builds from it or adds some. A
+ * source is judged by its earliest finish and a target by its latest, so that the uncertainty of a
+ * measurement never causes a move. Times are seconds from now. Not thread-safe.
+ */
+final class GroupForecast {
+  /** Converting and hashing the rows for another shard costs this share of a copy. */
+  private static final double READ_WORK_RATIO = 0.3;
+
+  private final HostGroup group;
+  private final double referenceRate;
+  private final double sourceRate;
+  private final double targetRate;
+  private final List<Build> incoming = new ArrayList<>();
+  private double localSeconds;
+  private double readSeconds;
+  private double targetSeconds;
+  private double incomingSeconds;
+  private double availableBytes;
+
+  /**
+   * Creates the forecast without further moves.
+   *
+   * @param referenceRate the work per second of a typical group with these processors
+   */
+  GroupForecast(HostGroup group, double referenceRate, double bytesPerRow) {
+    this.group = group;
+    this.referenceRate = referenceRate;
+    boolean measured = group.isMeasured(referenceRate);
+    double remainingWork = group.getMaxRemainingWork();
+    sourceRate = group.computeMaxRecentRate(referenceRate);
+    double meanRate = measured ? group.getMeanRate() : 0;
+    targetRate =
+        meanRate == 0 && (remainingWork == 0 || !measured)
+            ? referenceRate
+            : Math.max(1, remainingWork == 0 ? meanRate : Math.min(meanRate, sourceRate));
+    for (Build build : measured ? group.getBuilds() : List.<Build>of()) {
+      localSeconds += group.computeMinRemainingWork(build, referenceRate) / sourceRate;
+    }
+    targetSeconds = remainingWork / targetRate;
+    availableBytes = group.getAvailableBytes() - remainingWork * bytesPerRow;
+  }
+
+  HostGroup getGroup() {
+    return group;
+  }
+
+  List<Build> getIncoming() {
+    return incoming;
+  }
+
+  /** Returns the latest finish of a group that receives builds, and otherwise the earliest. */
+  double getFinishSeconds() {
+    return incoming.isEmpty() ? localSeconds + readSeconds : targetSeconds;
+  }
+
+  /** Returns how long this group works on the planned moves alone. */
+  double getMoveSeconds() {
+    return readSeconds + incomingSeconds;
+  }
+
+  boolean hasSpace(double bytes) {
+    return bytes <= availableBytes;
+  }
+
+  double computeFinishWithout(Build build) {
+    return getFinishSeconds() - computeLocalSeconds(build) + computeReadSeconds(build);
+  }
+
+  /** One build cannot use the whole group. */
+  double computeFinishWith(Build build) {
+    return Math.max(targetSeconds + build.rowCount() / targetRate, computeLatency(build));
+  }
+
+  void removeBuild(Build build) {
+    localSeconds -= computeLocalSeconds(build);
+    readSeconds += computeReadSeconds(build);
+  }
+
+  void addBuild(Build build, double bytes) {
+    targetSeconds = computeFinishWith(build);
+    incomingSeconds =
+        Math.max(incomingSeconds + build.rowCount() / targetRate, computeLatency(build));
+    availableBytes -= bytes;
+    incoming.add(build);
+  }
+
+  private double computeLatency(Build build) {
+    return build.rowCount() * group.getConcurrency() / targetRate;
+  }
+
+  private double computeLocalSeconds(Build build) {
+    return group.computeMinRemainingWork(build, referenceRate) / sourceRate;
+  }
+
+  /** The reads write nothing and can use any replica, so a slow disk does not delay them. */
+  private double computeReadSeconds(Build build) {
+    return READ_WORK_RATIO * build.rowCount() / referenceRate;
+  }
+}
