@@ -205,6 +205,11 @@ public final class PostgresServer implements AutoCloseable {
     return postmaster.readStartupActivity();
   }
 
+  /** Returns the bytes that the running checkpointer has written, or 0. */
+  public long readCheckpointerBytes() {
+    return postmaster.readCheckpointerBytes();
+  }
+
   public ProcessActivity readPostmasterActivity() {
     return postmaster.readActivity();
   }

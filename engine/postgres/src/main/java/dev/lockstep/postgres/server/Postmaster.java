@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class Postmaster {
   private static final long MAX_LOG_BYTES = 32L << 20;
   private static final Duration CLEAN_STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration IMMEDIATE_STOP_TIMEOUT = Duration.ofMillis(300);
+  private static final Pattern WRITTEN_BYTES = Pattern.compile("wchar: (\\d+)");
   private static final int LOG_TAIL_BYTES = 1500;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -42,6 +44,7 @@ final class Postmaster {
   private final ServerDirectory directory;
   private long logStartOffset;
   private volatile @Nullable Process process;
+  private volatile @Nullable ProcessHandle checkpointer;
 
   Postmaster(ServerDirectory directory) {
     this.directory = directory;
@@ -69,10 +72,36 @@ final class Postmaster {
     return ProcessActivity.readActivity(current == null ? null : current.toHandle());
   }
 
+  /** Returns 0 if the counter is unavailable. Thread-safe. */
+  long readCheckpointerBytes() {
+    ProcessHandle current = checkpointer;
+    if (current == null) {
+      current = findChild(": checkpointer").orElse(null);
+      checkpointer = current;
+    }
+    if (current == null) {
+      return 0;
+    }
+    try {
+      Matcher match =
+          WRITTEN_BYTES.matcher(
+              Files.readString(Path.of("/proc", Long.toString(current.pid()), "io")));
+      return match.find() ? Long.parseLong(match.group(1)) : 0;
+    } catch (IOException _) {
+      checkpointer = current.isAlive() ? current : null;
+      return 0;
+    }
+  }
+
   private Optional<ProcessHandle> findStartupProcess() {
+    return findChild(": startup");
+  }
+
+  private Optional<ProcessHandle> findChild(String title) {
     return Stream.ofNullable(process)
+        .filter(Process::isAlive)
         .flatMap(Process::children)
-        .filter(child -> readTitle(child).contains(": startup"))
+        .filter(child -> readTitle(child).contains(title))
         .findFirst();
   }
 

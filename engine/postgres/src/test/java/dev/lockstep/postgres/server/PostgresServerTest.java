@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.stream.LongStream;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,20 +117,48 @@ class PostgresServerTest {
 
   @Test
   void flushesAllButTheEndOfAnExtendedRelationInSmallParts() throws Exception {
-    long relationBytes;
-    try (Connection connection = POSTGRES.getAdminLogin().openConnection()) {
-      Jdbc.execute(
-          connection,
-          "CREATE TABLE extended AS SELECT repeat('x', 1000) FROM generate_series(1, 16000)");
-      relationBytes =
-          Jdbc.queryOne(connection, "SELECT pg_relation_size('extended')", row -> row.getLong(1));
-    }
-    ExtensionFlusher flusher = new ExtensionFlusher(POSTGRES.getServer().getDataDirectory());
+    ExtensionFlusher flusher =
+        new ExtensionFlusher(POSTGRES.getServer().getDataDirectory(), () -> 0);
+    long relationBytes = createRelation("extended", 16_000);
 
-    var flushes = LongStream.generate(flusher::flushExtensions).limit(100).summaryStatistics();
+    LongSummaryStatistics flushes = new LongSummaryStatistics();
+    for (int index = 0; index < 40; index++) {
+      flushes.accept(flusher.flushExtensions());
+    }
 
     assertThat(flushes.getSum()).isBetween(relationBytes - (4 << 20), relationBytes - (1 << 20));
     assertThat(flushes.getMax()).isLessThanOrEqualTo(relationBytes / 16);
+  }
+
+  @Test
+  void flushesBulkGrowthSlowlyAndLeavesItToACheckpoint() throws Exception {
+    PostgresServer server = POSTGRES.getServer();
+    AtomicLong checkpointerBytes = new AtomicLong();
+    ExtensionFlusher flusher =
+        new ExtensionFlusher(server.getDataDirectory(), checkpointerBytes::get);
+    createRelation("loaded", 64_000);
+    assertThat(flusher.flushExtensions()).isEqualTo(2 << 20);
+
+    long earlierBytes = server.readCheckpointerBytes();
+    try (Connection connection = POSTGRES.getAdminLogin().openConnection()) {
+      Jdbc.execute(connection, "CHECKPOINT");
+    }
+    checkpointerBytes.set(server.readCheckpointerBytes() - earlierBytes);
+
+    assertThat(checkpointerBytes.get()).isPositive();
+    assertThat(flusher.flushExtensions()).isZero();
+  }
+
+  /** Returns the size of the new table. */
+  private static long createRelation(String name, int rowCount) throws SQLException {
+    try (Connection connection = POSTGRES.getAdminLogin().openConnection()) {
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE %s AS SELECT repeat('x', 1000) FROM generate_series(1, %d)"
+              .formatted(name, rowCount));
+      return Jdbc.queryOne(
+          connection, "SELECT pg_relation_size(?::regclass)", row -> row.getLong(1), name);
+    }
   }
 
   @Test

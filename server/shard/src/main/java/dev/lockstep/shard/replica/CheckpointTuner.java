@@ -10,6 +10,7 @@ import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,7 @@ final class CheckpointTuner implements AutoCloseable {
   private final long equalShareBytes;
   private final WalBudget budget;
   private final Map<Integer, Long> appliedLimitBytes = new HashMap<>();
-  private final List<PeriodicTask> tasks;
+  private final List<PeriodicTask> tasks = new ArrayList<>();
 
   /**
    * Creates a tuner that does nothing until {@link #start}.
@@ -55,21 +56,17 @@ final class CheckpointTuner implements AutoCloseable {
     this.localWriteRates = localWriteRates;
     this.equalShareBytes = equalShareBytes;
     budget = new WalBudget(equalShareBytes);
-    List<ExtensionFlusher> flushers =
-        servers.values().stream()
-            .map(server -> new ExtensionFlusher(server.getDataDirectory()))
-            .toList();
-    tasks =
-        List.of(
-            new PeriodicTask("dividing the WAL space", INTERVAL, this::updateLimits),
-            new PeriodicTask(
-                "flushing relation extensions",
-                ExtensionFlusher.INTERVAL,
-                () -> flushers.forEach(ExtensionFlusher::flushExtensions)));
+    tasks.add(new PeriodicTask("dividing the WAL space", INTERVAL, this::updateLimits));
   }
 
   void start() {
     context.rpcServer().register(REPORT_WRITE_RATE, this::recordRate);
+    for (PostgresServer server : servers.values()) {
+      var flusher = new ExtensionFlusher(server.getDataDirectory(), server::readCheckpointerBytes);
+      tasks.add(
+          new PeriodicTask(
+              "flushing relation extensions", Duration.ofMillis(1), flusher::flushExtensions));
+    }
     tasks.forEach(PeriodicTask::start);
   }
 

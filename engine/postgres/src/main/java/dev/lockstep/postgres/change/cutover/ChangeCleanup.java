@@ -54,7 +54,12 @@ public final class ChangeCleanup {
    * Freeing blocks can delay every WAL flush of the disk, and the hosts of a move's target have no
    * capacity for the resulting backlog: see journal/cleanup-pacing.md.
    */
-  private static final int PAUSE_TO_DROP_RATIO = 100;
+  private static final int HANDOFF_PAUSE_TO_DROP_RATIO = 100;
+
+  /**
+   * Lets the standbys free the same blocks, and the delayed writes finish, before the next drop.
+   */
+  private static final int PAUSE_TO_DROP_RATIO = 8;
 
   /** A target needs all its processors for the writes that waited during the handoff. */
   public static final Duration HANDOFF_RECOVERY_TIME = Duration.ofSeconds(3);
@@ -172,14 +177,15 @@ public final class ChangeCleanup {
    */
   private void dropRetiredPartitions(boolean followsMoves)
       throws SQLException, InterruptedException {
-    long pauseNanos = HANDOFF_RECOVERY_TIME.toNanos();
+    long pauseNanos = followsMoves ? HANDOFF_RECOVERY_TIME.toNanos() : 0;
+    int pauseRatio = followsMoves ? HANDOFF_PAUSE_TO_DROP_RATIO : PAUSE_TO_DROP_RATIO;
     String namespace = quoteIdentifier(layout.retiredNamespace());
     for (String table :
         connections.callWithConnection(
             connection ->
                 Jdbc.queryList(connection, QUERY_TABLES, row -> row.getString(1), namespace))) {
       for (LargePartition partition : listDroppablePartitions(table)) {
-        pauseCleanup(Duration.ofNanos(followsMoves ? pauseNanos : 0));
+        pauseCleanup(Duration.ofNanos(pauseNanos));
         long startNanos = System.nanoTime();
         connections.runInTransaction(
             Durability.LOCAL,
@@ -187,8 +193,7 @@ public final class ChangeCleanup {
                 VerbatimSql.executeAll(
                     connection,
                     List.of(WriterLocks.SET_LONG_LOCK_TIMEOUT, "DROP TABLE " + partition.table())));
-        pauseNanos =
-            Math.min((System.nanoTime() - startNanos) * PAUSE_TO_DROP_RATIO, MAX_PAUSE.toNanos());
+        pauseNanos = Math.min((System.nanoTime() - startNanos) * pauseRatio, MAX_PAUSE.toNanos());
         pauseCleanup(Duration.ofSeconds(partition.totalBytes()).dividedBy(DROP_BYTES_PER_SECOND));
       }
     }
