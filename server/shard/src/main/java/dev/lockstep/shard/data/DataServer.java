@@ -9,6 +9,7 @@ import dev.lockstep.rpc.CallerPolicy;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.rpc.RpcServer;
+import dev.lockstep.shard.backend.Admission;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.resources.RequestMemory;
@@ -86,18 +87,12 @@ public final class DataServer implements AutoCloseable {
     server.register(
         BackupMethods.PAUSE_COMMITS,
         request ->
-            getService(request.shardId())
-                .getResources()
-                .getAdmission()
+            getAdmission(request.shardId())
                 .getCommitBarrier()
                 .pauseCommits(request.pauseId(), Duration.ofMillis(request.timeoutMillis())));
     server.register(
         BackupMethods.RESUME_COMMITS,
-        request ->
-            getService(request.shardId())
-                .getResources()
-                .getAdmission()
-                .resumeCommits(request.pauseId()));
+        request -> getAdmission(request.shardId()).resumeCommits(request.pauseId()));
   }
 
   /** Sets the source of the reason that a refusal gives for a shard that is not served. */
@@ -181,6 +176,11 @@ public final class DataServer implements AutoCloseable {
     ShardResources resources = getService(request.shardId()).getResources();
     resources.getAdmission().checkServing();
     return resources.getCommits().isPending(request.globalId());
+  }
+
+  /** Throws unless this node serves {@code shardId}. */
+  public Admission getAdmission(int shardId) {
+    return getService(shardId).getResources().getAdmission();
   }
 
   private DataService getService(int shardId) {

@@ -161,7 +161,11 @@ public final class HostScheduler {
         elapsed,
         demands.stream()
             .map(Demand::controls)
-            .min(Comparator.comparingLong(current::getLimitMicros))
+            // A base backup has no budget, and must not tighten that of a change.
+            .min(
+                Comparator.<ChangeControls, Boolean>comparing(
+                        controls -> controls.latencyBudget() == null)
+                    .thenComparingLong(current::getLimitMicros))
             .orElseThrow(),
         busyWorkerCount > current.getGrant().computeWorkerCount(maxWorkerCount) * localChangeCount);
   }
