@@ -1,5 +1,6 @@
 package dev.lockstep.simulator;
 
+import dev.lockstep.simulator.build.BuildSimulation;
 import dev.lockstep.simulator.change.ChangeSimulation;
 import dev.lockstep.simulator.failover.FailoverSimulation;
 import dev.lockstep.simulator.kernel.Scheduler;
@@ -41,6 +42,9 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--groups", description = "Simulate changes of several tables.")
   boolean groups;
 
+  @Option(names = "--builds", description = "Simulate the build of one partition.")
+  boolean builds;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new SimulatorMain()).execute(arguments));
   }
@@ -67,6 +71,8 @@ public final class SimulatorMain implements Callable<Integer> {
   private Consumer<Scheduler> selectSimulation() {
     if (failover) {
       return FailoverSimulation::run;
+    } else if (builds) {
+      return BuildSimulation::run;
     } else if (addedMoves) {
       return scheduler -> ChangeSimulation.runWithAddedMoves(scheduler, shardCount);
     } else if (groups) {
