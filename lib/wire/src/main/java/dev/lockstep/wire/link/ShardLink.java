@@ -71,17 +71,17 @@ public final class ShardLink implements AutoCloseable {
   /**
    * Commits one write or runs one point read, possibly in one transaction with concurrent ones.
    *
-   * @param rowHash a hash of the primary key of the existing row that the statement locks, if any
+   
    * @param deferrable see {@link LinkProtocol#DEFERRABLE_REQUEST}
    * @return the RowDescription and DataRows, if any, and the CommandComplete
    * @throws PostgresException if the statement failed
    * @throws LinkException if the shard did not report the statement's result
    */
   public List<Message> executeInBatch(
-      BoundStatement statement, int rowHash, boolean deferrable, Map<String, String> settings) {
+      BoundStatement statement, RowHint row, boolean deferrable, Map<String, String> settings) {
     WriteLink link = writeLink;
     return (link == null || link.isClosed() ? openWriteLink() : link)
-        .executeInBatch(statement, rowHash, deferrable, settings);
+        .executeInBatch(statement, row, deferrable, settings);
   }
 
   private synchronized WriteLink openWriteLink() {

@@ -58,7 +58,7 @@ final class WriteLink {
   }
 
   List<Message> executeInBatch(
-      BoundStatement statement, int rowHash, boolean deferrable, Map<String, String> settings) {
+      BoundStatement statement, RowHint row, boolean deferrable, Map<String, String> settings) {
     long requestId = lastRequestId.incrementAndGet();
     CompletableFuture<PayloadReader> reply = new CompletableFuture<>();
     pendingReplies.put(requestId, reply);
@@ -88,7 +88,7 @@ final class WriteLink {
               .beginMessage(deferrable ? LinkProtocol.DEFERRABLE_REQUEST : LinkProtocol.WRITE)
               .writeLong(requestId)
               .writeShort(slotIndex);
-          output.writeInt(rowHash).writeBytes(statement.bindings()).endMessage();
+          output.writeInt(row.encode()).writeBytes(statement.bindings()).endMessage();
         });
     flushRequests(deferrable ? DEFERRED_FLUSH_INTERVAL_NANOS : FLUSH_INTERVAL_NANOS);
     try {

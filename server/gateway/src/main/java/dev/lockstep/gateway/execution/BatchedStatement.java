@@ -1,4 +1,5 @@
 package dev.lockstep.gateway.execution;
+import dev.lockstep.wire.link.RowHint;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.routing.ShardDirectory;
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
 record BatchedStatement(
     Session session,
     BoundStatement statement,
-    ContendedRows.RowKey row,
+    int shardId, RowHint row,
     boolean deferrable,
     Map<String, String> settings) {
   private static final long CANCEL_POLL_MILLIS = 50;
@@ -35,7 +36,7 @@ record BatchedStatement(
     long startNanos = System.nanoTime();
     boolean isRead = statement.template().access() == Access.READ;
     ContendedRows contendedRows = session.getServices().contendedRows();
-    TypeTranslator types = new TypeTranslator(session, row.shardId());
+    TypeTranslator types = new TypeTranslator(session, shardId);
     BoundStatement translated = types.translateStatement(statement);
     while (true) {
       try {
@@ -52,12 +53,13 @@ record BatchedStatement(
       if (statement.template().access() != Access.WRITE) {
         return sessionExecution.get();
       }
-      CountDownLatch release = contendedRows.claimRow(row);
+      var rowKey = new ContendedRows.RowKey(shardId, row.rowHash());
+ CountDownLatch release = contendedRows.claimRow(rowKey);
       if (release == null) {
         try {
           return sessionExecution.get();
         } finally {
-          contendedRows.releaseRow(row);
+          contendedRows.releaseRow(rowKey);
         }
       }
       awaitRelease(release, startNanos);
@@ -69,13 +71,13 @@ record BatchedStatement(
     ShardDirectory shards = session.getServices().shards();
     try {
       return shards
-          .getLink(row.shardId())
-          .executeInBatch(translated, row.rowHash(), deferrable, settings);
+          .getLink(shardId)
+          .executeInBatch(translated, row, deferrable, settings);
     } catch (LinkException failure) {
       if (statement.template().access() == Access.READ) {
         throw failure;
       }
-      return OutcomeResolver.resolveOutcome(shards, row.shardId(), startNanos, failure)
+      return OutcomeResolver.resolveOutcome(shards, shardId, startNanos, failure)
           .decodeReply();
     }
   }

@@ -1,4 +1,5 @@
 package dev.lockstep.gateway.execution;
+import dev.lockstep.wire.link.RowHint;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
@@ -391,11 +392,10 @@ final class QueryExecutor {
     if (batchSettings != null
         && query.batchKey() != null
         && statement.getByteCount() <= MAX_BATCHED_WRITE_BYTES) {
-      var row =
-          new ContendedRows.RowKey(shardId, query.batchKey().computeHash(execution.parameters()));
+      RowHint row = query.batchKey().describeRow(execution.parameters());
       boolean deferrable = System.nanoTime() - lastBatchEndNanos > DEFERRABLE_IDLE_NANOS;
       try {
-        return new BatchedStatement(session, statement, row, deferrable, batchSettings)
+        return new BatchedStatement(session, statement, shardId, row, deferrable, batchSettings)
             .execute(() -> executeInSession(execution, query, shardId, statement));
       } finally {
         lastBatchEndNanos = System.nanoTime();

@@ -1,4 +1,5 @@
 package dev.lockstep.gateway.routing;
+import dev.lockstep.wire.link.RowHint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -27,18 +28,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * Identifies the existing row of a write that can share a transaction with other clients' writes.
  * Only a write of bounded cost qualifies: an INSERT of a VALUES list, or an UPDATE, DELETE or
- * upsert of one row by a unique key. Two hashes for one row cost a lock wait, never a wrong result.
+ * upsert of one row by a unique key. Two hashes for one row cost a lock wait, and let two writes return the same time for it.
  * A point read can share a transaction with other reads; its key has no operands.
  *
  * @param operands the constants and placeholders that give the key's values
+ * @param keyIndex see {@link RowHint}
+ * @param kind applies unless a parameter is the timestamp input "now"
  * @param comparedParameters see {@link SharedTransactionValues#findComparedParameters}
  */
-public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
+public record BatchKey(List<Token> operands, int keyIndex, RowHint.Kind kind, List<Integer> comparedParameters) {
+  private record UniqueKey(int keyIndex, List<Token> operands) {
+    static final UniqueKey UNKNOWN = new UniqueKey(RowHint.UNKNOWN_KEY_INDEX, List.of());
+  }
+
+  /** The OIDs of name, text, character and varchar, whose binary form is their text. */
+  private static final Set<Integer> TEXT_TYPE_OIDS = Set.of(19, 25, 1042, 1043);
+
   private static final Set<Token.Kind> OPERAND_KINDS =
       Set.of(Token.Kind.PARAMETER, Token.Kind.NUMBER, Token.Kind.STRING);
   private static final int HASH_MULTIPLIER = 0x9e3779b1;
   private static final int UUID_BYTES = 16;
-  private static final BatchKey POINT_READ = new BatchKey(List.of(), List.of());
+  private static final BatchKey POINT_READ = new BatchKey(List.of(), 0, RowHint.Kind.RETURNS_NOTHING, List.of());
 
   /** A batch's generic plan locks all partitions of the shard; more cost as much as planning. */
   private static final int MAX_READ_PARTITIONS = 128;
@@ -54,7 +64,7 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
     }
     Table table = tables.getFirst();
     SharedTransactionValues sharedValues = new SharedTransactionValues(write, table);
-    List<Token> operands = List.of();
+    UniqueKey key = UniqueKey.UNKNOWN;
     if (write.hasKind(NodeKind.INSERT)) {
       InsertStatement insert = InsertStatement.fromNode(write);
       if (insert.rows().isEmpty() || (access != Access.APPEND && insert.rows().size() > 1)) {
@@ -65,16 +75,22 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
         sharedValues.addInsertedRow(values);
       } else {
         sharedValues.addUpsert(values);
-        operands = findUniqueKey(table, values, true).orElse(operands);
+        key = findUniqueKey(table, values, true).orElse(key);
       }
     } else {
       sharedValues.addModification(write);
-      operands = findUniqueKey(table, readEqualities(write), true).orElse(null);
+      key = findUniqueKey(table, readEqualities(write), true).orElse(null);
     }
     List<Integer> comparedParameters = sharedValues.findComparedParameters();
-    return operands == null || comparedParameters == null
-        ? null
-        : new BatchKey(operands, comparedParameters);
+    if (key == null || comparedParameters == null) {
+      return null;
+    }
+    RowHint.Kind kind = RowHint.Kind.RETURNS_NOTHING;
+    if (write.hasChild(NodeKind.OUTPUTS)) {
+      boolean storesTime = access != Access.APPEND && (table.schema().hasTriggers() || sharedValues.readsStartTime());
+      kind = storesTime ? RowHint.Kind.RETURNS_STORED_TIME : RowHint.Kind.RETURNS_ROWS;
+    }
+    return new BatchKey(key.operands(), key.keyIndex(), kind, comparedParameters);
   }
 
   /** Returns null unless {@code read} selects one row by a unique key, and names no function. */
@@ -147,9 +163,9 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
     return values;
   }
 
-  private static Optional<List<Token>> findUniqueKey(
+  private static Optional<UniqueKey> findUniqueKey(
       Table table, Map<String, Node> values, boolean acceptsPartialIndex) {
-    return table.schema().indexes().stream()
+    List<List<String>> keys = table.schema().indexes().stream()
         .filter(index -> index.definition().startsWith("CREATE UNIQUE"))
         .map(index -> TokenRange.tokenize(index.definition()))
         .filter(
@@ -161,9 +177,9 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
                 tokens.getGroupContent(
                     tokens.findTopLevel(index -> tokens.get(index).isSymbol("("))))
         .map(BatchKey::readColumnNames)
-        .filter(values.keySet()::containsAll)
-        .findFirst()
-        .map(columns -> collectOperands(columns, table.keyColumn(), values));
+        .toList();
+    return keys.stream().filter(values.keySet()::containsAll).findFirst()
+        .map(columns -> keys.indexOf(columns) < RowHint.UNKNOWN_KEY_INDEX ? new UniqueKey(keys.indexOf(columns), collectOperands(columns, table.keyColumn(), values)) : UniqueKey.UNKNOWN);
   }
 
   /** Omits the partition key if it can, because a date has many representations. */
@@ -180,9 +196,12 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
     return list.splitAtCommas().stream().map(item -> item.get(0).value()).toList();
   }
 
-  /**
-   * Returns a hash that is equal for a constant and for a text or binary parameter of its value.
-   */
+  public RowHint describeRow(List<Parameter> parameters) {
+    boolean bindsTime = kind == RowHint.Kind.RETURNS_ROWS && parameters.stream().anyMatch(TransactionReads::mayReadClock);
+    return new RowHint(computeHash(parameters), keyIndex, bindsTime ? RowHint.Kind.RETURNS_STORED_TIME : kind);
+  }
+
+  /** Returns a hash that is equal for a constant and for a text or binary parameter of its value. */
   public int computeHash(List<Parameter> parameters) {
     int hash = 0;
     for (Token operand : operands) {
@@ -190,17 +209,29 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
           operand.kind() == Token.Kind.PARAMETER
               ? formatParameter(parameters.get(ParameterMapper.parseNumber(operand) - 1))
               : operand.value();
-      // The sign of a constant is a separate token.
-      hash = (hash + text.replace("-", "").hashCode()) * HASH_MULTIPLIER;
+      hash = (hash + hashSignificantCharacters(text)) * HASH_MULTIPLIER;
     }
     return hash >>> Byte.SIZE;
+  }
+
+  /** Ignores case, leading zeros, spaces and punctuation. The sign of a constant is no operand. */
+  private static int hashSignificantCharacters(String text) {
+    int hash = 0;
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (Character.isLetterOrDigit(character)) {
+        hash = 31 * hash + Character.toLowerCase(character) - '0';
+      }
+    }
+    return hash;
   }
 
   private static String formatParameter(Parameter parameter) {
     byte[] value = parameter.value();
     if (value == null || value.length == 0) {
       return "";
-    } else if (parameter.binary() && value.length <= Long.BYTES) {
+    } else if (TEXT_TYPE_OIDS.contains(parameter.typeOid())) {
+ return new String(value, UTF_8); } else if (parameter.binary() && value.length <= Long.BYTES) {
       return Long.toString(new BigInteger(value).longValue());
     } else if (parameter.binary() && value.length == UUID_BYTES) {
       return HexFormat.of().formatHex(value);

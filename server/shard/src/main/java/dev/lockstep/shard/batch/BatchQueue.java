@@ -120,7 +120,7 @@ final class BatchQueue {
     List<BatchRequest> batch = removeRequests(readyRequests.element());
     for (BatchRequest request : batch) {
       if (request.locksExistingRows()) {
-        blockedWrites.computeIfAbsent(request.rowHash(), _ -> new ArrayList<>());
+        blockedWrites.computeIfAbsent(request.getRowHash(), _ -> new ArrayList<>());
       }
     }
     blockLeadingWrites();
@@ -140,11 +140,12 @@ final class BatchQueue {
             getBacklogCount(),
             MAX_BATCH_REQUESTS);
     int byteCount = 0;
+ TimedRows timedRows = new TimedRows();
     while (!readyRequests.isEmpty() && batch.size() < requestLimit && byteCount < MAX_BATCH_BYTES) {
       BatchRequest request = readyRequests.remove();
       if (blockOnRunningBatch(request)) {
         countReady(request, -1);
-      } else if (request.settings().equals(first.settings())) {
+      } else if (request.settings().equals(first.settings()) && timedRows.tryAddRow(request)) {
         batch.add(request);
         countReady(request, -1);
         byteCount += request.getByteCount();
@@ -170,7 +171,7 @@ final class BatchQueue {
   /** Returns false if no running batch has the row of {@code request}. */
   private boolean blockOnRunningBatch(BatchRequest request) {
     List<BatchRequest> blocked =
-        request.locksExistingRows() ? blockedWrites.get(request.rowHash()) : null;
+        request.locksExistingRows() ? blockedWrites.get(request.getRowHash()) : null;
     return blocked != null && blocked.add(request);
   }
 
@@ -180,7 +181,7 @@ final class BatchQueue {
     runningRequestCount -= batch.size();
     for (BatchRequest ended : batch) {
       List<BatchRequest> blocked =
-          ended.locksExistingRows() ? blockedWrites.remove(ended.rowHash()) : null;
+          ended.locksExistingRows() ? blockedWrites.remove(ended.getRowHash()) : null;
       if (blocked != null) {
         for (BatchRequest request : blocked.reversed()) {
           countReady(request, 1);

@@ -1,4 +1,5 @@
 package dev.lockstep.shard.batch;
+import dev.lockstep.wire.link.RowHint;
 
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.Access;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 record BatchRequest(
     ReceiptKey key,
     BoundStatement statement,
-    int rowHash,
+    RowHint row,
     boolean deferrable,
     @Nullable InsertMerger merger,
     Map<String, String> settings,
@@ -36,7 +37,9 @@ record BatchRequest(
     return statement.getByteCount();
   }
 
-  boolean locksExistingRows() {
+  int getRowHash() { return row.rowHash(); }
+
+boolean locksExistingRows() {
     return statement.template().access() == Access.WRITE;
   }
 

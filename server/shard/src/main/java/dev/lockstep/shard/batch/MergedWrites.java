@@ -1,4 +1,6 @@
 package dev.lockstep.shard.batch;
+import dev.lockstep.wire.link.RowHint;
+import java.util.Comparator;
 
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.BoundStatement;
@@ -22,13 +24,14 @@ final class MergedWrites {
     }
   }
 
-  /** Makes mergeable writes adjacent. The writes of a batch are concurrent: any order is valid. */
+  /** Makes mergeable writes adjacent. The writes of a batch are concurrent, so only {@link RowHint} restricts their order. */
   static List<BatchRequest> sortByStatement(List<BatchRequest> writes) {
     Map<@Nullable InsertMerger, List<BatchRequest>> groups = new LinkedHashMap<>();
     writes.forEach(
         write -> groups.computeIfAbsent(write.merger(), _ -> new ArrayList<>()).add(write));
     List<BatchRequest> sorted = new ArrayList<>(writes.size());
     groups.values().forEach(sorted::addAll);
+ sorted.sort(Comparator.comparing(write -> write.row().kind()));
     return sorted;
   }
 

@@ -1,4 +1,5 @@
 package dev.lockstep.shard.batch;
+import dev.lockstep.wire.link.RowHint;
 
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
@@ -79,8 +80,7 @@ public final class SyntheticWrites {
     return new BatchRequest(
         new ReceiptKey(0, 0, requestId),
         new BoundStatement(template, BoundStatement.encodeBindings(parameters, Formats.TEXT)),
-        rowId,
-        requestId % 2 == 0,
+        new RowHint(rowId, 0, RowHint.Kind.RETURNS_NOTHING), requestId % 2 == 0,
         batcher.findMerger(template),
         Map.of(),
         replies,

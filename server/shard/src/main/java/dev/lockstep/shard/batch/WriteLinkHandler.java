@@ -1,4 +1,5 @@
 package dev.lockstep.shard.batch;
+import dev.lockstep.wire.link.RowHint;
 
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
@@ -53,12 +54,12 @@ public final class WriteLinkHandler {
       } else {
         long requestId = payload.readLong();
         Definition definition = slots[payload.readUnsignedShort()];
-        int rowHash = payload.readInt();
+        RowHint row = RowHint.decode(payload.readInt());
         batcher.enqueueRequest(
             new BatchRequest(
                 new ReceiptKey(timestamp, linkId, requestId),
                 new BoundStatement(definition.template(), payload.readRemainder()),
-                rowHash,
+                row,
                 message.type() == LinkProtocol.DEFERRABLE_REQUEST,
                 definition.merger(),
                 definition.settings(),

@@ -1,4 +1,5 @@
 package dev.lockstep.shard.batch;
+import dev.lockstep.wire.link.RowHint;
 
 import static dev.lockstep.shard.batch.BatchQueue.DEFERRED_INTERVAL_NANOS;
 import static dev.lockstep.shard.batch.BatchQueue.MAX_BATCH_REQUESTS;
@@ -121,15 +122,38 @@ class BatchQueueTest {
     }
   }
 
+  @Test
+  void returnsTheTimeOfABatchOncePerRowAndAfterTheWritesThatReturnNothing() {
+    BatchRequest reader = offerWrite(new RowHint(1, 0, RowHint.Kind.RETURNS_ROWS));
+    BatchRequest first = offerWrite(new RowHint(1, 0, RowHint.Kind.RETURNS_STORED_TIME));
+    BatchRequest sameRow = offerWrite(new RowHint(1, 0, RowHint.Kind.RETURNS_STORED_TIME));
+    BatchRequest otherKey = offerWrite(new RowHint(3, 1, RowHint.Kind.RETURNS_STORED_TIME));
+    BatchRequest otherRow = offerWrite(new RowHint(2, 0, RowHint.Kind.RETURNS_STORED_TIME));
+    BatchRequest silent = offerWrite(new RowHint(1, 0, RowHint.Kind.RETURNS_NOTHING));
+
+    List<BatchRequest> batch = queue.beginBatch(0);
+    assertThat(MergedWrites.sortByStatement(batch)).containsExactly(silent, first, otherRow, reader);
+    queue.endBatch(batch);
+    assertThat(queue.beginBatch(0)).containsExactly(sameRow);
+    assertThat(queue.beginBatch(BatchQueue.DEFERRED_INTERVAL_NANOS)).containsExactly(otherKey);
+  }
+
+  private BatchRequest offerWrite(RowHint row) {
+    return offerWrite(Access.WRITE, row, Map.of());
+  }
+
   private BatchRequest offerWrite(Access access, int rowHash, Map<String, String> settings) {
+    return offerWrite(access, new RowHint(rowHash, 0, RowHint.Kind.RETURNS_NOTHING), settings);
+  }
+
+  private BatchRequest offerWrite(Access access, RowHint row, Map<String, String> settings) {
     var template = new StatementTemplate("statement", List.of(), Versions.NONE, access, true);
     var writer = new SharedWriter(OutputStream.nullOutputStream(), () -> {});
     var request =
         new BatchRequest(
             new ReceiptKey(0, 0, 0),
             new BoundStatement(template, new byte[0]),
-            rowHash,
-            deferrable,
+            row, deferrable,
             null,
             settings,
             writer,

@@ -1,4 +1,5 @@
 package dev.lockstep.shard.data;
+import dev.lockstep.wire.link.RowHint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -192,7 +193,7 @@ final class DataPathFixture
   String executeWrite(Access access, String sql, Object... values) {
     try {
       List<Message> reply =
-          link.executeInBatch(bindStatement(access, sql, values), 0, false, Map.of());
+          link.executeInBatch(bindStatement(access, sql, values), RowHint.NONE, false, Map.of());
       return reply.stream()
           .filter(message -> message.type() == BackendType.DATA_ROW)
           .map(row -> DataRows.decodeText(row, 0))

@@ -1,4 +1,5 @@
 package dev.lockstep.shard.data;
+import dev.lockstep.wire.link.RowHint;
 
 import static dev.lockstep.shard.data.DataPathFixture.startTask;
 import static dev.lockstep.wire.link.Access.WRITE;
@@ -155,7 +156,7 @@ class ReceiptTest {
                 () -> {
                   if (batched) {
                     lostLink.executeInBatch(
-                        SHARD.bindStatement(WRITE, INCREMENT), 0, false, Map.of());
+                        SHARD.bindStatement(WRITE, INCREMENT), RowHint.NONE, false, Map.of());
                     return;
                   }
                   // The setting selects the commit that has a separate round trip for its checks.

@@ -1,4 +1,5 @@
 package dev.lockstep.shard.data;
+import dev.lockstep.wire.link.RowHint;
 
 import static dev.lockstep.shard.data.DataPathFixture.assertFailure;
 import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
@@ -238,7 +239,7 @@ class SwapGateTest {
           session.endTransaction(TransactionAction.COMMIT, "").awaitCompletion();
         }
       } else {
-        SHARD.link.executeInBatch(insert, 0, false, Map.of());
+        SHARD.link.executeInBatch(insert, RowHint.NONE, false, Map.of());
       }
       return true;
     } catch (LinkException failure) {

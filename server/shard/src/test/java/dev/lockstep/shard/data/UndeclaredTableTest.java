@@ -1,4 +1,5 @@
 package dev.lockstep.shard.data;
+import dev.lockstep.wire.link.RowHint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -53,7 +54,7 @@ class UndeclaredTableTest {
     assertThat(
             SHARD
                 .link
-                .executeInBatch(valid, 0, false, Map.of())
+                .executeInBatch(valid, RowHint.NONE, false, Map.of())
                 .getLast()
                 .openPayload()
                 .readString())
@@ -61,7 +62,7 @@ class UndeclaredTableTest {
   }
 
   private static void assertRequiresSession(BoundStatement write) {
-    assertThatThrownBy(() -> SHARD.link.executeInBatch(write, 0, false, Map.of()))
+    assertThatThrownBy(() -> SHARD.link.executeInBatch(write, RowHint.NONE, false, Map.of()))
         .hasFieldOrPropertyWithValue("kind", LinkException.Kind.REQUIRES_SESSION);
   }
 

@@ -1,4 +1,5 @@
 package dev.lockstep.shard.data;
+import dev.lockstep.wire.link.RowHint;
 
 import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
 import static dev.lockstep.wire.link.Access.APPEND;
@@ -220,8 +221,7 @@ class WriteBatchingTest {
         300,
         index ->
             SHARD.link.executeInBatch(
-                SHARD.bindStatement(APPEND, sql, 300 + index),
-                0,
+                SHARD.bindStatement(APPEND, sql, 300 + index), RowHint.NONE,
                 false,
                 Map.of("app.tenant", "" + index % 3)));
 

@@ -1,4 +1,6 @@
 package dev.lockstep.acceptance.gateway;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
@@ -89,6 +91,27 @@ class DataPathLimitsTest {
       // Separate transactions can also start in the same microsecond, but rarely.
       assertThat(Integer.parseInt(queryText(connection, "SELECT count(*) FROM scan")))
           .isGreaterThan(780);
+    }
+  }
+
+  @Test
+  void returnsAnotherTimeForEachVersionOfARow() throws Exception {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      Jdbc.execute(connection, GatewayFixture.getTableDdl("versioned").replace("id int PRIMARY KEY", "id int PRIMARY KEY, at timestamptz"));
+      Jdbc.execute(connection, "INSERT INTO versioned (id) VALUES (1)");
+      Set<String> times = ConcurrentHashMap.newKeySet();
+      Parallel.forEach(
+          IntStream.range(0, 16).boxed().toList(),
+          clientIndex -> {
+            String time = clientIndex % 2 == 0 ? "now()" : "'now'";
+            try (Connection client = GATEWAY.openConnection(0)) {
+              for (int index = 0; index < 25; index++) {
+                times.add(queryText(client, "UPDATE versioned SET at = " + time + " WHERE id = 1 RETURNING at"));
+              }
+            }
+          });
+
+      assertThat(times).hasSize(16 * 25);
     }
   }
 
