@@ -120,7 +120,9 @@ public final class LinkProtocol {
   /** Write link: slot index, template, settings. No response. */
   public static final byte DEFINE_TEMPLATE = 'P';
 
-  /** Write link: request id, slot index, {@link RowHint} and bindings of a write or a point read. */
+  /**
+   * Write link: request id, slot index, {@link RowHint} and bindings of a write or a point read.
+   */
   public static final byte WRITE = 'W';
 
   /**

@@ -71,7 +71,6 @@ public final class ShardLink implements AutoCloseable {
   /**
    * Commits one write or runs one point read, possibly in one transaction with concurrent ones.
    *
-   
    * @param deferrable see {@link LinkProtocol#DEFERRABLE_REQUEST}
    * @return the RowDescription and DataRows, if any, and the CommandComplete
    * @throws PostgresException if the statement failed

@@ -1,5 +1,4 @@
 package dev.lockstep.gateway.execution;
-import dev.lockstep.wire.link.RowHint;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.routing.ShardDirectory;
@@ -11,6 +10,7 @@ import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.RowHint;
 import dev.lockstep.wire.link.TypeTranslator;
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +23,8 @@ import java.util.function.Supplier;
 record BatchedStatement(
     Session session,
     BoundStatement statement,
-    int shardId, RowHint row,
+    int shardId,
+    RowHint row,
     boolean deferrable,
     Map<String, String> settings) {
   private static final long CANCEL_POLL_MILLIS = 50;
@@ -54,7 +55,7 @@ record BatchedStatement(
         return sessionExecution.get();
       }
       var rowKey = new ContendedRows.RowKey(shardId, row.rowHash());
- CountDownLatch release = contendedRows.claimRow(rowKey);
+      CountDownLatch release = contendedRows.claimRow(rowKey);
       if (release == null) {
         try {
           return sessionExecution.get();
@@ -70,15 +71,12 @@ record BatchedStatement(
   private List<Message> executeInBatch(BoundStatement translated, long startNanos) {
     ShardDirectory shards = session.getServices().shards();
     try {
-      return shards
-          .getLink(shardId)
-          .executeInBatch(translated, row, deferrable, settings);
+      return shards.getLink(shardId).executeInBatch(translated, row, deferrable, settings);
     } catch (LinkException failure) {
       if (statement.template().access() == Access.READ) {
         throw failure;
       }
-      return OutcomeResolver.resolveOutcome(shards, shardId, startNanos, failure)
-          .decodeReply();
+      return OutcomeResolver.resolveOutcome(shards, shardId, startNanos, failure).decodeReply();
     }
   }
 

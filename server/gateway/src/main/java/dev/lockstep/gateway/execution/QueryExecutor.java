@@ -1,5 +1,4 @@
 package dev.lockstep.gateway.execution;
-import dev.lockstep.wire.link.RowHint;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
@@ -9,7 +8,6 @@ import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.gateway.routing.StatementTraits;
 import dev.lockstep.gateway.schema.SchemaExecutor;
-import dev.lockstep.gateway.session.ContendedRows;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
@@ -26,6 +24,7 @@ import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.RowHint;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;

@@ -1,5 +1,4 @@
 package dev.lockstep.gateway.routing;
-import dev.lockstep.wire.link.RowHint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -15,6 +14,7 @@ import dev.lockstep.sql.query.TransactionReads;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.RowHint;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -28,15 +28,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Identifies the existing row of a write that can share a transaction with other clients' writes.
  * Only a write of bounded cost qualifies: an INSERT of a VALUES list, or an UPDATE, DELETE or
- * upsert of one row by a unique key. Two hashes for one row cost a lock wait, and let two writes return the same time for it.
- * A point read can share a transaction with other reads; its key has no operands.
+ * upsert of one row by a unique key. Two hashes for one row cost a lock wait, and let two writes
+ * return the same time for it. A point read can share a transaction with other reads; its key has
+ * no operands.
  *
  * @param operands the constants and placeholders that give the key's values
  * @param keyIndex see {@link RowHint}
  * @param kind applies unless a parameter is the timestamp input "now"
  * @param comparedParameters see {@link SharedTransactionValues#findComparedParameters}
  */
-public record BatchKey(List<Token> operands, int keyIndex, RowHint.Kind kind, List<Integer> comparedParameters) {
+public record BatchKey(
+    List<Token> operands, int keyIndex, RowHint.Kind kind, List<Integer> comparedParameters) {
   private record UniqueKey(int keyIndex, List<Token> operands) {
     static final UniqueKey UNKNOWN = new UniqueKey(RowHint.UNKNOWN_KEY_INDEX, List.of());
   }
@@ -48,7 +50,8 @@ public record BatchKey(List<Token> operands, int keyIndex, RowHint.Kind kind, Li
       Set.of(Token.Kind.PARAMETER, Token.Kind.NUMBER, Token.Kind.STRING);
   private static final int HASH_MULTIPLIER = 0x9e3779b1;
   private static final int UUID_BYTES = 16;
-  private static final BatchKey POINT_READ = new BatchKey(List.of(), 0, RowHint.Kind.RETURNS_NOTHING, List.of());
+  private static final BatchKey POINT_READ =
+      new BatchKey(List.of(), 0, RowHint.Kind.RETURNS_NOTHING, List.of());
 
   /** A batch's generic plan locks all partitions of the shard; more cost as much as planning. */
   private static final int MAX_READ_PARTITIONS = 128;
@@ -87,7 +90,9 @@ public record BatchKey(List<Token> operands, int keyIndex, RowHint.Kind kind, Li
     }
     RowHint.Kind kind = RowHint.Kind.RETURNS_NOTHING;
     if (write.hasChild(NodeKind.OUTPUTS)) {
-      boolean storesTime = access != Access.APPEND && (table.schema().hasTriggers() || sharedValues.readsStartTime());
+      boolean storesTime =
+          access != Access.APPEND
+              && (table.schema().hasTriggers() || sharedValues.readsStartTime());
       kind = storesTime ? RowHint.Kind.RETURNS_STORED_TIME : RowHint.Kind.RETURNS_ROWS;
     }
     return new BatchKey(key.operands(), key.keyIndex(), kind, comparedParameters);
@@ -165,21 +170,29 @@ public record BatchKey(List<Token> operands, int keyIndex, RowHint.Kind kind, Li
 
   private static Optional<UniqueKey> findUniqueKey(
       Table table, Map<String, Node> values, boolean acceptsPartialIndex) {
-    List<List<String>> keys = table.schema().indexes().stream()
-        .filter(index -> index.definition().startsWith("CREATE UNIQUE"))
-        .map(index -> TokenRange.tokenize(index.definition()))
-        .filter(
-            tokens ->
-                acceptsPartialIndex
-                    || tokens.asList().stream().noneMatch(token -> token.isWord("where")))
+    List<List<String>> keys =
+        table.schema().indexes().stream()
+            .filter(index -> index.definition().startsWith("CREATE UNIQUE"))
+            .map(index -> TokenRange.tokenize(index.definition()))
+            .filter(
+                tokens ->
+                    acceptsPartialIndex
+                        || tokens.asList().stream().noneMatch(token -> token.isWord("where")))
+            .map(
+                tokens ->
+                    tokens.getGroupContent(
+                        tokens.findTopLevel(index -> tokens.get(index).isSymbol("("))))
+            .map(BatchKey::readColumnNames)
+            .toList();
+    return keys.stream()
+        .filter(values.keySet()::containsAll)
+        .findFirst()
         .map(
-            tokens ->
-                tokens.getGroupContent(
-                    tokens.findTopLevel(index -> tokens.get(index).isSymbol("("))))
-        .map(BatchKey::readColumnNames)
-        .toList();
-    return keys.stream().filter(values.keySet()::containsAll).findFirst()
-        .map(columns -> keys.indexOf(columns) < RowHint.UNKNOWN_KEY_INDEX ? new UniqueKey(keys.indexOf(columns), collectOperands(columns, table.keyColumn(), values)) : UniqueKey.UNKNOWN);
+            columns ->
+                keys.indexOf(columns) < RowHint.UNKNOWN_KEY_INDEX
+                    ? new UniqueKey(
+                        keys.indexOf(columns), collectOperands(columns, table.keyColumn(), values))
+                    : UniqueKey.UNKNOWN);
   }
 
   /** Omits the partition key if it can, because a date has many representations. */
@@ -197,11 +210,16 @@ public record BatchKey(List<Token> operands, int keyIndex, RowHint.Kind kind, Li
   }
 
   public RowHint describeRow(List<Parameter> parameters) {
-    boolean bindsTime = kind == RowHint.Kind.RETURNS_ROWS && parameters.stream().anyMatch(TransactionReads::mayReadClock);
-    return new RowHint(computeHash(parameters), keyIndex, bindsTime ? RowHint.Kind.RETURNS_STORED_TIME : kind);
+    boolean bindsTime =
+        kind == RowHint.Kind.RETURNS_ROWS
+            && parameters.stream().anyMatch(TransactionReads::mayReadClock);
+    return new RowHint(
+        computeHash(parameters), keyIndex, bindsTime ? RowHint.Kind.RETURNS_STORED_TIME : kind);
   }
 
-  /** Returns a hash that is equal for a constant and for a text or binary parameter of its value. */
+  /**
+   * Returns a hash that is equal for a constant and for a text or binary parameter of its value.
+   */
   public int computeHash(List<Parameter> parameters) {
     int hash = 0;
     for (Token operand : operands) {
@@ -231,7 +249,8 @@ public record BatchKey(List<Token> operands, int keyIndex, RowHint.Kind kind, Li
     if (value == null || value.length == 0) {
       return "";
     } else if (TEXT_TYPE_OIDS.contains(parameter.typeOid())) {
- return new String(value, UTF_8); } else if (parameter.binary() && value.length <= Long.BYTES) {
+      return new String(value, UTF_8);
+    } else if (parameter.binary() && value.length <= Long.BYTES) {
       return Long.toString(new BigInteger(value).longValue());
     } else if (parameter.binary() && value.length == UUID_BYTES) {
       return HexFormat.of().formatHex(value);

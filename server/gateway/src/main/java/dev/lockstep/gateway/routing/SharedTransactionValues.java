@@ -125,7 +125,8 @@ final class SharedTransactionValues {
   /** Returns whether the statement, or a default that it evaluates, can read the start time. */
   boolean readsStartTime() {
     return statement.containsNode(TransactionReads::readsStartTime)
-        || evaluatedDefaults.stream().anyMatch(value -> value.containsNode(TransactionReads::readsStartTime));
+        || evaluatedDefaults.stream()
+            .anyMatch(value -> value.containsNode(TransactionReads::readsStartTime));
   }
 
   private static Node parseDefault(TableSchema.Column column) {

@@ -140,7 +140,7 @@ final class BatchQueue {
             getBacklogCount(),
             MAX_BATCH_REQUESTS);
     int byteCount = 0;
- TimedRows timedRows = new TimedRows();
+    TimedRows timedRows = new TimedRows();
     while (!readyRequests.isEmpty() && batch.size() < requestLimit && byteCount < MAX_BATCH_BYTES) {
       BatchRequest request = readyRequests.remove();
       if (blockOnRunningBatch(request)) {

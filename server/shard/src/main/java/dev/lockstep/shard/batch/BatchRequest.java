@@ -1,5 +1,4 @@
 package dev.lockstep.shard.batch;
-import dev.lockstep.wire.link.RowHint;
 
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.Access;
@@ -7,6 +6,7 @@ import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.InsertMerger;
 import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.ReceiptKey;
+import dev.lockstep.wire.link.RowHint;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.Versions;
 import java.util.List;
@@ -37,9 +37,11 @@ record BatchRequest(
     return statement.getByteCount();
   }
 
-  int getRowHash() { return row.rowHash(); }
+  int getRowHash() {
+    return row.rowHash();
+  }
 
-boolean locksExistingRows() {
+  boolean locksExistingRows() {
     return statement.template().access() == Access.WRITE;
   }
 

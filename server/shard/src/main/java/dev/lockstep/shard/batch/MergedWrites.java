@@ -1,11 +1,11 @@
 package dev.lockstep.shard.batch;
-import dev.lockstep.wire.link.RowHint;
-import java.util.Comparator;
 
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.InsertMerger;
+import dev.lockstep.wire.link.RowHint;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,14 +24,17 @@ final class MergedWrites {
     }
   }
 
-  /** Makes mergeable writes adjacent. The writes of a batch are concurrent, so only {@link RowHint} restricts their order. */
+  /**
+   * Makes mergeable writes adjacent. The writes of a batch are concurrent, so only {@link RowHint}
+   * restricts their order.
+   */
   static List<BatchRequest> sortByStatement(List<BatchRequest> writes) {
     Map<@Nullable InsertMerger, List<BatchRequest>> groups = new LinkedHashMap<>();
     writes.forEach(
         write -> groups.computeIfAbsent(write.merger(), _ -> new ArrayList<>()).add(write));
     List<BatchRequest> sorted = new ArrayList<>(writes.size());
     groups.values().forEach(sorted::addAll);
- sorted.sort(Comparator.comparing(write -> write.row().kind()));
+    sorted.sort(Comparator.comparing(write -> write.row().kind()));
     return sorted;
   }
 

@@ -1,5 +1,4 @@
 package dev.lockstep.shard.batch;
-import dev.lockstep.wire.link.RowHint;
 
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.postgres.change.throttle.WriteLatencyMonitor;
@@ -10,6 +9,7 @@ import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.ReceiptKey;
+import dev.lockstep.wire.link.RowHint;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
@@ -80,7 +80,8 @@ public final class SyntheticWrites {
     return new BatchRequest(
         new ReceiptKey(0, 0, requestId),
         new BoundStatement(template, BoundStatement.encodeBindings(parameters, Formats.TEXT)),
-        new RowHint(rowId, 0, RowHint.Kind.RETURNS_NOTHING), requestId % 2 == 0,
+        new RowHint(rowId, 0, RowHint.Kind.RETURNS_NOTHING),
+        requestId % 2 == 0,
         batcher.findMerger(template),
         Map.of(),
         replies,

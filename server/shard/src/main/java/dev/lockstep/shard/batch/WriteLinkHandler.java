@@ -1,5 +1,4 @@
 package dev.lockstep.shard.batch;
-import dev.lockstep.wire.link.RowHint;
 
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
@@ -8,6 +7,7 @@ import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.InsertMerger;
 import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.ReceiptKey;
+import dev.lockstep.wire.link.RowHint;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;

@@ -1,5 +1,4 @@
 package dev.lockstep.shard.batch;
-import dev.lockstep.wire.link.RowHint;
 
 import static dev.lockstep.shard.batch.BatchQueue.DEFERRED_INTERVAL_NANOS;
 import static dev.lockstep.shard.batch.BatchQueue.MAX_BATCH_REQUESTS;
@@ -11,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.ReceiptKey;
+import dev.lockstep.wire.link.RowHint;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
@@ -132,7 +132,8 @@ class BatchQueueTest {
     BatchRequest silent = offerWrite(new RowHint(1, 0, RowHint.Kind.RETURNS_NOTHING));
 
     List<BatchRequest> batch = queue.beginBatch(0);
-    assertThat(MergedWrites.sortByStatement(batch)).containsExactly(silent, first, otherRow, reader);
+    assertThat(MergedWrites.sortByStatement(batch))
+        .containsExactly(silent, first, otherRow, reader);
     queue.endBatch(batch);
     assertThat(queue.beginBatch(0)).containsExactly(sameRow);
     assertThat(queue.beginBatch(BatchQueue.DEFERRED_INTERVAL_NANOS)).containsExactly(otherKey);
@@ -153,7 +154,8 @@ class BatchQueueTest {
         new BatchRequest(
             new ReceiptKey(0, 0, 0),
             new BoundStatement(template, new byte[0]),
-            row, deferrable,
+            row,
+            deferrable,
             null,
             settings,
             writer,

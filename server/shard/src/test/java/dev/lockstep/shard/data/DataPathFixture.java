@@ -1,5 +1,4 @@
 package dev.lockstep.shard.data;
-import dev.lockstep.wire.link.RowHint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +30,7 @@ import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.RowHint;
 import dev.lockstep.wire.link.SessionLinkBudget;
 import dev.lockstep.wire.link.SessionOwner;
 import dev.lockstep.wire.link.ShardLink;

@@ -1,5 +1,4 @@
 package dev.lockstep.shard.data;
-import dev.lockstep.wire.link.RowHint;
 
 import static dev.lockstep.shard.data.DataPathFixture.startTask;
 import static dev.lockstep.wire.link.Access.WRITE;
@@ -14,6 +13,7 @@ import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.ReceiptKey;
+import dev.lockstep.wire.link.RowHint;
 import dev.lockstep.wire.link.SessionLinkBudget;
 import dev.lockstep.wire.link.ShardLink;
 import dev.lockstep.wire.link.ShardSession;

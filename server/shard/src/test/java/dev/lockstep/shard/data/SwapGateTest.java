@@ -1,5 +1,4 @@
 package dev.lockstep.shard.data;
-import dev.lockstep.wire.link.RowHint;
 
 import static dev.lockstep.shard.data.DataPathFixture.assertFailure;
 import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
@@ -19,6 +18,7 @@ import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.LinkException.Kind;
 import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.RowHint;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
 import java.sql.Connection;

@@ -1,5 +1,4 @@
 package dev.lockstep.shard.data;
-import dev.lockstep.wire.link.RowHint;
 
 import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
 import static dev.lockstep.wire.link.Access.APPEND;
@@ -7,6 +6,7 @@ import static dev.lockstep.wire.link.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.wire.link.RowHint;
 import dev.lockstep.wire.link.ShardSession;
 import java.sql.Connection;
 import java.util.List;
@@ -221,7 +221,8 @@ class WriteBatchingTest {
         300,
         index ->
             SHARD.link.executeInBatch(
-                SHARD.bindStatement(APPEND, sql, 300 + index), RowHint.NONE,
+                SHARD.bindStatement(APPEND, sql, 300 + index),
+                RowHint.NONE,
                 false,
                 Map.of("app.tenant", "" + index % 3)));
 

@@ -1,6 +1,4 @@
 package dev.lockstep.acceptance.gateway;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
@@ -26,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
@@ -97,7 +97,10 @@ class DataPathLimitsTest {
   @Test
   void returnsAnotherTimeForEachVersionOfARow() throws Exception {
     try (Connection connection = GATEWAY.openConnection(0)) {
-      Jdbc.execute(connection, GatewayFixture.getTableDdl("versioned").replace("id int PRIMARY KEY", "id int PRIMARY KEY, at timestamptz"));
+      Jdbc.execute(
+          connection,
+          GatewayFixture.getTableDdl("versioned")
+              .replace("id int PRIMARY KEY", "id int PRIMARY KEY, at timestamptz"));
       Jdbc.execute(connection, "INSERT INTO versioned (id) VALUES (1)");
       Set<String> times = ConcurrentHashMap.newKeySet();
       Parallel.forEach(
@@ -106,7 +109,10 @@ class DataPathLimitsTest {
             String time = clientIndex % 2 == 0 ? "now()" : "'now'";
             try (Connection client = GATEWAY.openConnection(0)) {
               for (int index = 0; index < 25; index++) {
-                times.add(queryText(client, "UPDATE versioned SET at = " + time + " WHERE id = 1 RETURNING at"));
+                times.add(
+                    queryText(
+                        client,
+                        "UPDATE versioned SET at = " + time + " WHERE id = 1 RETURNING at"));
               }
             }
           });
