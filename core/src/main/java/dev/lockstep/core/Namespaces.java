@@ -48,4 +48,9 @@ public final class Namespaces {
   public static String getIncoming(long tableId, long targetVersion) {
     return getLive(tableId) + "_i" + targetVersion;
   }
+
+  /** Returns the namespace of a partition whose move was added to a running change. */
+  public static String getIncoming(long tableId, long targetVersion, long newPartitionId) {
+    return getIncoming(tableId, targetVersion) + "_" + newPartitionId;
+  }
 }

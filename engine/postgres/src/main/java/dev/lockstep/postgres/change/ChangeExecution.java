@@ -1,6 +1,8 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.postgres.TransactionHook;
 import java.sql.SQLException;
 
@@ -28,6 +30,21 @@ public interface ChangeExecution extends AutoCloseable {
    * and after a restart. It returns at once and is idempotent.
    */
   void startBuild();
+
+  /**
+   * Stops building the partitions that {@code plan}, a later revision, gives to other shards, and
+   * creates the objects of those that it gives to this one. No prepare step may have run.
+   */
+  default void reviseMoves(ChangePlan plan, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    throw new SQLException("the moves of this change are fixed", SqlState.INTERNAL_ERROR);
+  }
+
+  /**
+   * Starts the background work of the moves for which {@link #reviseMoves} has committed. Only the
+   * hook's record proves that. It is idempotent, and never blocks.
+   */
+  default void startMoves(ChangePlan storedPlan) {}
 
   BuildProgress getProgress();
 

@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -149,19 +150,19 @@ public final class BuildScheduler {
   }
 
   /**
-   * Stops the build of {@code partitionName}, and runs {@code work}, which adds or drops that
-   * partition.
+   * Stops the builds whose names match {@code filter}, and runs {@code work}, which adds or removes
+   * those partitions.
    */
-  public void modifyPartition(String partitionName, ResumableWork work)
+  public void modifyPartitions(Predicate<String> filter, ResumableWork work)
       throws SQLException, InterruptedException {
     runExclusively(
         () -> {
           partitionsChanged = true;
           stopBuilds(
               threads.keySet().stream()
-                  .filter(build -> build.getTables().name().equals(partitionName))
+                  .filter(build -> filter.test(build.getTables().name()))
                   .toList());
-          suspended.stopScans(partitionName::equals);
+          suspended.stopScans(filter);
           work.run();
           loadPartitions();
         });

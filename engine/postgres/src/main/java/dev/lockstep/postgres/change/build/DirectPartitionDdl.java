@@ -56,7 +56,7 @@ public record DirectPartitionDdl(BuildContext context) {
   public void reloadMovedPartitions(BuildScheduler scheduler)
       throws SQLException, InterruptedException {
     for (PartitionTables partition : findMovedPartitions(scheduler.listPartitions())) {
-      scheduler.modifyPartition(partition.name(), () -> {});
+      scheduler.modifyPartitions(partition.name()::equals, () -> {});
     }
   }
 
@@ -118,8 +118,8 @@ public record DirectPartitionDdl(BuildContext context) {
   private void modifyPartition(
       BuildScheduler scheduler, String name, ChangeConnections.Action action)
       throws SQLException, InterruptedException {
-    scheduler.modifyPartition(
-        name,
+    scheduler.modifyPartitions(
+        name::equals,
         () ->
             context
                 .connections()

@@ -4,6 +4,7 @@ import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
@@ -73,6 +74,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
   private final TableHosting hosting;
   private final ChangeConnections connections;
   private final Checkpoints checkpoints;
+  private final OutgoingPartitions outgoing;
   private final ShadowHierarchy hierarchy;
   private final DependencyTable dependencies;
   private final SwapRehearsal rehearsal;
@@ -102,8 +104,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
     this.hosting = hosting;
     this.connections = connections;
     this.checkpoints = new Checkpoints(layout);
-    this.hierarchy =
-        new ShadowHierarchy(layout, checkpoints, new OutgoingPartitions(intent, layout)::readNames);
+    this.outgoing = new OutgoingPartitions(intent, layout);
+    this.hierarchy = new ShadowHierarchy(layout, checkpoints, outgoing::readNames);
     this.blockers = hosting.createBlockerMonitor(Strategy.COPY);
     this.blockerSampling =
         new PeriodicTask(
@@ -156,6 +158,22 @@ public final class CopyAndSwapChange implements ChangeExecution {
     if (build.tryStartThread()) {
       blockerSampling.start();
     }
+  }
+
+  @Override
+  public synchronized void reviseMoves(ChangePlan plan, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    outgoing.setPlan(plan);
+    List<String> names = connections.callWithConnection(outgoing::readNames);
+    if (!names.isEmpty()) {
+      Action release = connection -> hierarchy.releasePartitions(connection, names);
+      build
+          .loadScheduler()
+          .modifyPartitions(
+              names::contains,
+              () -> connections.runInTransaction(Durability.ASYNCHRONOUS, release));
+    }
+    locks.runUnlocked(hook, _ -> {});
   }
 
   @Override
@@ -427,7 +445,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
   @Override
   public synchronized void cleanUp() throws SQLException, InterruptedException {
     connections.runInTransaction(Durability.ASYNCHRONOUS, dependencies::dropTable);
-    cleanup.dropObjects(OutgoingPartitions.listMovedNames(intent), _ -> {});
+    cleanup.dropObjects(outgoing.listMovedNames(), _ -> {});
   }
 
   @Override
@@ -503,8 +521,9 @@ public final class CopyAndSwapChange implements ChangeExecution {
       throws SQLException, InterruptedException {
     build
         .loadScheduler()
-        .modifyPartition(
-            partitionName, () -> connections.runInTransaction(Durability.LOCAL, transaction));
+        .modifyPartitions(
+            partitionName::equals,
+            () -> connections.runInTransaction(Durability.LOCAL, transaction));
   }
 
   private void runBuild() throws SQLException, InterruptedException {

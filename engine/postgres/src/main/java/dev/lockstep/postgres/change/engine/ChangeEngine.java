@@ -138,12 +138,21 @@ public final class ChangeEngine {
             : new AdoptedHosting(environment, intent.plan(), layout, connections);
     CopyAndSwapChange copy =
         new CopyAndSwapChange(environment, intent, layout, connections, hosting);
-    if (intent.plan().isSource(intent.shardId())) {
-      return new MoveSourceChange(copy, environment, intent, layout, connections);
-    }
-    if (intent.plan().strategy() == Strategy.COPY) {
-      return copy;
-    }
+    // A source of the submitted plan keeps no partition, and its busy table gets no early object.
+    boolean copies =
+        intent.plan().strategy() == Strategy.COPY
+            || intent.plan().moves().stream()
+                .anyMatch(move -> move.getSourceShardId() == intent.shardId() && !move.isAdded());
+    ChangeExecution local = copies ? copy : openInPlaceChange(intent, layout, hosting, copy);
+    return intent.plan().isSource(intent.shardId()) || intent.plan().isScheduled()
+        ? new MoveSourceChange(local, environment, intent, layout, connections)
+        : local;
+  }
+
+  private ChangeExecution openInPlaceChange(
+      Intent intent, TableLayout layout, TableHosting hosting, CopyAndSwapChange copy)
+      throws SQLException {
+    SessionSettings settings = new SessionSettings(intent.plan().settings());
     InPlaceChange inPlace =
         new InPlaceChange(
             environment,
@@ -159,7 +168,7 @@ public final class ChangeEngine {
     }
   }
 
-  /** Like {@link #openChange}, on a shard that is the target of moves. */
+  /** Like {@link #openChange}, on a shard that is or can become the target of moves. */
   public MoveTargetChange openTargetChange(Intent intent, PeerServers peers) throws SQLException {
     return new MoveTargetChange(
         openChange(intent, null), environment, peers, intent, getLayout(intent, null));

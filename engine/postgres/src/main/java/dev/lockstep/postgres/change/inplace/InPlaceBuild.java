@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -144,9 +145,10 @@ final class InPlaceBuild {
       Map<String, Boolean> expected =
           current.indexes().stream()
               .collect(Collectors.toMap(PartitionIndex::temporaryName, _ -> true));
+      List<String> outgoingNames = planner.readOutgoingNames(connection);
       if (planner.isCurrent(connection, current)
-          && indexes.readValidity(connection).equals(expected)
-          && earlyObjects.readUnvalidatedPartitions().isEmpty()) {
+          && indexes.readValidity(connection, outgoingNames).equals(expected)
+          && outgoingNames.containsAll(earlyObjects.readUnvalidatedPartitions())) {
         if (current.hasNewDependencies()) {
           // DDL that preceded the dependency table may have committed since.
           planner.checkPartitions(connection);
@@ -184,11 +186,14 @@ final class InPlaceBuild {
     return hosting.getInPlaceLockPolicy();
   }
 
-  /** Stops the build of {@code partitionName} and runs {@code work}, which adds or drops it. */
-  synchronized void modifyPartition(String partitionName, ResumableWork work)
+  /**
+   * Stops the builds whose names match {@code filter}, and runs {@code work}, which adds or removes
+   * those partitions.
+   */
+  synchronized void modifyPartitions(Predicate<String> filter, ResumableWork work)
       throws SQLException, InterruptedException {
     invalidatePlan();
-    scheduler.stopBuilds(partitionName::equals);
+    scheduler.stopBuilds(filter);
     work.run();
   }
 
@@ -214,7 +219,8 @@ final class InPlaceBuild {
   /** Returns the work that can wait long for a lock, and so must not delay a new partition. */
   private synchronized ResumableWork runRound() throws SQLException, InterruptedException {
     // While the vote stands, each partition change maintains the indexes itself.
-    if (connections.callWithConnection(new VoteRecord(planner.layout())::isWritten)) {
+    if (connections.callWithConnection(
+        new VoteRecord(planner.layout(), planner::isSource)::isWritten)) {
       return NO_WORK;
     }
     if (plan == null) {
@@ -305,7 +311,8 @@ final class InPlaceBuild {
     List<PartitionSize> sizes =
         connections.callWithConnection(
             connection -> ChangeEstimator.readPartitionSizes(connection, planner.layout()));
-    Map<String, Boolean> validity = connections.callWithConnection(indexes::readValidity);
+    Map<String, Boolean> validity =
+        connections.callWithConnection(connection -> indexes.readValidity(connection, List.of()));
     boolean checksAdded = !earlyObjects.lacksChecks(current);
     Set<String> unvalidatedNames = Set.copyOf(earlyObjects.readUnvalidatedPartitions());
     Map<String, Long> oids =

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change.inplace;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.BuildProgress;
@@ -21,6 +22,8 @@ import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
 import dev.lockstep.postgres.change.build.context.BuildFailures;
+import dev.lockstep.postgres.change.capture.OutgoingPartitions;
+import dev.lockstep.postgres.change.cutover.SourceNamespaces;
 import dev.lockstep.postgres.change.cutover.TableHosting;
 import dev.lockstep.postgres.change.plan.DependencyTable;
 import java.sql.Connection;
@@ -39,7 +42,9 @@ public final class InPlaceChange implements ChangeExecution {
   private final TableHosting hosting;
   private final WriterLocks locks;
   private final InPlacePlanner planner;
-  private final boolean excludesReaders;
+  private final boolean statementsExcludeReaders;
+  private final OutgoingPartitions outgoing;
+  private final SourceNamespaces sourceNamespaces;
   private final TemporaryIndexes indexes;
   private final MaskPublisher mask;
   private final EarlyObjects earlyObjects;
@@ -60,8 +65,10 @@ public final class InPlaceChange implements ChangeExecution {
     this.connections = connections;
     this.hosting = hosting;
     this.locks = new WriterLocks(connections);
-    this.planner = new InPlacePlanner(layout, intent.plan());
-    this.excludesReaders = planner.excludesReaders();
+    this.outgoing = new OutgoingPartitions(intent, layout);
+    this.sourceNamespaces = new SourceNamespaces(layout, connections);
+    this.planner = new InPlacePlanner(layout, intent.plan(), outgoing);
+    this.statementsExcludeReaders = planner.excludesReaders();
     this.indexes = new TemporaryIndexes(layout, connections);
     this.mask = new MaskPublisher(intent, layout, masks);
     this.dependencies =
@@ -70,7 +77,7 @@ public final class InPlaceChange implements ChangeExecution {
             intent.plan(),
             Namespaces.getDependent(intent.tableId(), intent.targetVersion()));
     this.earlyObjects = new EarlyObjects(layout, connections, locks, mask, dependencies);
-    this.vote = new VoteRecord(layout);
+    this.vote = new VoteRecord(layout, outgoing::isSource);
     this.build =
         new InPlaceBuild(
             planner,
@@ -88,7 +95,24 @@ public final class InPlaceChange implements ChangeExecution {
 
   @Override
   public synchronized void begin(TransactionHook hook) throws SQLException, InterruptedException {
-    locks.runUnlocked(hook, _ -> {});
+    locks.runUnlocked(hook, this::createSourceNamespaces);
+  }
+
+  @Override
+  public synchronized void reviseMoves(ChangePlan plan, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    outgoing.setPlan(plan);
+    List<String> names = connections.callWithConnection(outgoing::readNames);
+    if (!names.isEmpty()) {
+      build.modifyPartitions(names::contains, () -> {});
+    }
+    locks.runUnlocked(hook, this::createSourceNamespaces);
+  }
+
+  private void createSourceNamespaces(Connection connection) throws SQLException {
+    if (outgoing.isSource()) {
+      sourceNamespaces.createNamespaces(connection);
+    }
   }
 
   @Override
@@ -108,7 +132,7 @@ public final class InPlaceChange implements ChangeExecution {
 
   @Override
   public boolean excludesReaders() {
-    return excludesReaders;
+    return statementsExcludeReaders || outgoing.isSource();
   }
 
   /** Takes no lock that blocks clients: no write can make the swap statements fail. */
@@ -153,7 +177,10 @@ public final class InPlaceChange implements ChangeExecution {
   private Action planSwap() throws SQLException, InterruptedException {
     List<String> statements = connections.callWithConnection(vote::readStatements);
     if (!hosting.allowsDirectDdl()) {
-      return connection -> VerbatimSql.executeAll(connection, statements);
+      return connection -> {
+        outgoing.detachPartitions(connection);
+        VerbatimSql.executeAll(connection, statements);
+      };
     }
     // A refresh can retire indexes of the voted plan, so only the first attempt may use that plan.
     InPlacePlan previousPlan = votedPlan;
@@ -188,6 +215,7 @@ public final class InPlaceChange implements ChangeExecution {
           build.stopBuild();
           vote.dropRecord(connection);
           dependencies.dropTable(connection);
+          sourceNamespaces.disableCapture(connection);
         });
   }
 
@@ -222,6 +250,9 @@ public final class InPlaceChange implements ChangeExecution {
     earlyObjects.dropChecks();
     indexes.dropIndexes(indexes::isOwnIndex);
     earlyObjects.dropColumns();
+    if (outgoing.isSource()) {
+      sourceNamespaces.dropObjects(outgoing.listMovedNames());
+    }
   }
 
   @Override
@@ -247,7 +278,7 @@ public final class InPlaceChange implements ChangeExecution {
             vote.writeStatements(connection, plan.swapStatements());
           }
         };
-    build.modifyPartition(
-        partitionName, () -> connections.runInTransaction(Durability.LOCAL, transaction));
+    build.modifyPartitions(
+        partitionName::equals, () -> connections.runInTransaction(Durability.LOCAL, transaction));
   }
 }

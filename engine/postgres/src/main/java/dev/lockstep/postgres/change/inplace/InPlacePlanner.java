@@ -6,6 +6,7 @@ import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.capture.OutgoingPartitions;
 import dev.lockstep.postgres.change.inplace.StatementEffect.NewColumn;
 import dev.lockstep.postgres.change.inplace.StatementEffect.NewPartitionIndex;
 import dev.lockstep.postgres.change.plan.DdlStatement;
@@ -27,13 +28,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives an {@link InPlacePlan} by running the DDL on an empty copy of the hierarchy. The copy has
  * a {@link PartitionSample}, so DDL that succeeds here also succeeds at the swap. Each method runs
  * in the caller's transaction and rolls its work back. Stateless.
+ *
+ * @param outgoing the plan omits them, because the swap first detaches them; null in a preflight
  */
-record InPlacePlanner(TableLayout layout, ChangePlan plan) {
+record InPlacePlanner(TableLayout layout, ChangePlan plan, @Nullable OutgoingPartitions outgoing) {
   /** The number of partitions that can be planned within the timeout of a preflight check. */
   private static final int MAX_PREFLIGHT_GROUP_COUNT = 200;
 
@@ -44,6 +48,10 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
       """;
 
   private static final String DROP_COPY = "ROLLBACK TO empty_copy; RELEASE empty_copy";
+
+  InPlacePlanner(TableLayout layout, ChangePlan plan) {
+    this(layout, plan, null);
+  }
 
   /** Throws {@link CopyRequiredException} if a partition of the oldest groups is ineligible. */
   void checkPartitions(Connection connection) throws SQLException {
@@ -82,9 +90,20 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
   }
 
   boolean hasSameDefinitions(Connection connection, InPlacePlan inPlacePlan) throws SQLException {
+    return readHierarchy(connection).computeFingerprints().equals(inPlacePlan.fingerprints());
+  }
+
+  boolean isSource() {
+    return outgoing != null && outgoing.isSource();
+  }
+
+  List<String> readOutgoingNames(Connection connection) throws SQLException {
+    return outgoing == null ? List.of() : outgoing.readNames(connection);
+  }
+
+  private HierarchyDefinition readHierarchy(Connection connection) throws SQLException {
     return HierarchyDefinition.readHierarchy(connection, layout)
-        .computeFingerprints()
-        .equals(inPlacePlan.fingerprints());
+        .withoutPartitions(readOutgoingNames(connection));
   }
 
   String getLockMode() throws SQLException {
@@ -93,13 +112,14 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
 
   /** Returns whether the swap needs ACCESS EXCLUSIVE, which conflicts with running queries. */
   boolean excludesReaders() throws SQLException {
-    return DdlStatement.parseStatements(plan.statements(), layout).stream()
-        .map(DdlStatement::kind)
-        .anyMatch(
-            kind ->
-                kind == DdlStatement.Kind.ALTER_TABLE
-                    || kind == DdlStatement.Kind.DROP_INDEX
-                    || kind == DdlStatement.Kind.TRIGGER_DDL);
+    return isSource()
+        || DdlStatement.parseStatements(plan.statements(), layout).stream()
+            .map(DdlStatement::kind)
+            .anyMatch(
+                kind ->
+                    kind == DdlStatement.Kind.ALTER_TABLE
+                        || kind == DdlStatement.Kind.DROP_INDEX
+                        || kind == DdlStatement.Kind.TRIGGER_DDL);
   }
 
   /** The swap locks each partition, and about two of its objects for each statement. */
@@ -119,8 +139,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
         .flatMap(statement -> Lexer.tokenize(statement).stream())
         .filter(Token::isIdentifier)
         .forEach(token -> identifiers.add(token.value()));
-    return PartitionSample.groupPartitions(
-        HierarchyDefinition.readHierarchy(connection, layout), identifiers);
+    return PartitionSample.groupPartitions(readHierarchy(connection), identifiers);
   }
 
   private InPlacePlan planUnobserved(Connection connection, PartitionSample sample)

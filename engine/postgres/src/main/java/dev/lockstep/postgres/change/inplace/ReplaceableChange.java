@@ -1,9 +1,8 @@
 package dev.lockstep.postgres.change.inplace;
 
-import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.postgres.TransactionHook;
-import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.ForwardingChange;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.copy.CopyAndSwapChange;
 import java.sql.SQLException;
@@ -13,7 +12,7 @@ import java.sql.SQLException;
  * rows: the change can no longer abort, and PostgreSQL would lock the table for the whole scan. The
  * copy's checkpoint table is the durable record of the replacement. Steps run one at a time.
  */
-public final class ReplaceableChange implements ChangeExecution {
+public final class ReplaceableChange extends ForwardingChange {
   private final InPlaceChange inPlace;
   private final CopyAndSwapChange copy;
   private volatile ChangeExecution active;
@@ -23,6 +22,11 @@ public final class ReplaceableChange implements ChangeExecution {
     this.inPlace = inPlace;
     this.copy = copy;
     this.active = copyHasBegun ? copy : inPlace;
+  }
+
+  @Override
+  public ChangeExecution getDelegate() {
+    return active;
   }
 
   @Override
@@ -58,67 +62,5 @@ public final class ReplaceableChange implements ChangeExecution {
   public void close() {
     inPlace.close();
     copy.close();
-  }
-
-  @Override
-  public void startBuild() {
-    active.startBuild();
-  }
-
-  @Override
-  public BuildProgress getProgress() {
-    return active.getProgress();
-  }
-
-  @Override
-  public void setControls(ChangeControls controls) {
-    active.setControls(controls);
-  }
-
-  @Override
-  public boolean requiresDrain() {
-    return active.requiresDrain();
-  }
-
-  @Override
-  public boolean excludesReaders() {
-    return active.excludesReaders();
-  }
-
-  @Override
-  public void begin(TransactionHook hook) throws SQLException, InterruptedException {
-    active.begin(hook);
-  }
-
-  @Override
-  public void drainSnapshots(TransactionHook hook) throws SQLException, InterruptedException {
-    active.drainSnapshots(hook);
-  }
-
-  @Override
-  public void prepare(TransactionHook hook) throws SQLException, InterruptedException {
-    active.prepare(hook);
-  }
-
-  @Override
-  public void withdrawVote(TransactionHook hook) throws SQLException, InterruptedException {
-    active.withdrawVote(hook);
-  }
-
-  @Override
-  public void abort(TransactionHook hook) throws SQLException, InterruptedException {
-    active.abort(hook);
-  }
-
-  @Override
-  public void addPartition(String partitionName, TransactionHook hook)
-      throws SQLException, InterruptedException {
-    active.addPartition(partitionName, hook);
-  }
-
-  @Override
-  public void dropPartition(String partitionName, TransactionHook hook)
-      throws SQLException, InterruptedException {
-    active.dropPartition(partitionName, hook);
   }
 }

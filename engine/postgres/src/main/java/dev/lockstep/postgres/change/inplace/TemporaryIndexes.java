@@ -26,7 +26,8 @@ import java.util.stream.Collectors;
 record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
   private static final String QUERY_INDEXES =
       """
-      SELECT relname, indisvalid, format('%s.%I', relnamespace::regnamespace, relname)
+      SELECT relname, indisvalid, format('%s.%I', relnamespace::regnamespace, relname),
+        (SELECT relname FROM pg_class WHERE oid = indrelid)
       FROM pg_index JOIN pg_class c ON c.oid = indexrelid
       WHERE indrelid = ANY (ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass(?)))
         AND relname ~ ?
@@ -46,7 +47,8 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
       ORDER BY number LIMIT 1
       """;
 
-  private record StoredIndex(String name, boolean valid, String qualifiedName) {}
+  private record StoredIndex(
+      String name, boolean valid, String qualifiedName, String partitionName) {}
 
   /** Gives up, by renaming them, the indexes that a direct client's CREATE INDEX has attached. */
   void releaseAttachedIndexes() throws SQLException, InterruptedException {
@@ -70,8 +72,10 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
   }
 
   /** Returns whether each temporary index of the table is valid, by name, for every change. */
-  Map<String, Boolean> readValidity(Connection connection) throws SQLException {
+  Map<String, Boolean> readValidity(Connection connection, List<String> omittedPartitionNames)
+      throws SQLException {
     return readIndexes(connection).stream()
+        .filter(index -> !omittedPartitionNames.contains(index.partitionName()))
         .collect(Collectors.toMap(StoredIndex::name, StoredIndex::valid));
   }
 
@@ -79,7 +83,9 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
     return Jdbc.queryList(
         connection,
         QUERY_INDEXES,
-        row -> new StoredIndex(row.getString(1), row.getBoolean(2), row.getString(3)),
+        row ->
+            new StoredIndex(
+                row.getString(1), row.getBoolean(2), row.getString(3), row.getString(4)),
         layout.getLiveTable(),
         TableLayout.TEMPORARY_NAME_PATTERN);
   }

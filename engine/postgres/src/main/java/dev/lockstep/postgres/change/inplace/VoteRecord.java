@@ -13,12 +13,15 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * The durable record that an in-place change is prepared: the statements of its swap. The only
  * other durable state is the temporary indexes. Every method runs in the caller's transaction.
+ *
+ * @param isSource whether the namespace exists without the record, for the capture of moves
  */
-record VoteRecord(TableLayout layout) {
+record VoteRecord(TableLayout layout, BooleanSupplier isSource) {
   private static final int FORMAT_VERSION = 1;
 
   /** Writes the record. It fails if copy-and-swap has begun, which creates the same namespace. */
@@ -26,8 +29,8 @@ record VoteRecord(TableLayout layout) {
     dropRecord(connection);
     Jdbc.execute(
         connection,
-        "CREATE SCHEMA %s; CREATE TABLE %s (format_version integer, statements text[])"
-            .formatted(quoteIdentifier(layout.workNamespace()), getTable()));
+        buildNamespaceStatement("CREATE")
+            + "CREATE TABLE %s (format_version integer, statements text[])".formatted(getTable()));
     Jdbc.update(
         connection,
         "INSERT INTO " + getTable() + " VALUES (?, ?)",
@@ -76,11 +79,14 @@ record VoteRecord(TableLayout layout) {
 
   void dropRecord(Connection connection) throws SQLException {
     if (isWritten(connection)) {
-      Jdbc.execute(
-          connection,
-          "DROP TABLE %s; DROP SCHEMA %s"
-              .formatted(getTable(), quoteIdentifier(layout.workNamespace())));
+      Jdbc.execute(connection, "DROP TABLE " + getTable() + ";" + buildNamespaceStatement("DROP"));
     }
+  }
+
+  private String buildNamespaceStatement(String verb) {
+    return isSource.getAsBoolean()
+        ? ""
+        : verb + " SCHEMA " + quoteIdentifier(layout.workNamespace()) + ";";
   }
 
   private String getTable() {

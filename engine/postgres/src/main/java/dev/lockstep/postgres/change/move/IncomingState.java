@@ -72,6 +72,12 @@ record IncomingState(TableLayout layout) {
     }
   }
 
+  /** Frees the space of a cancelled move, whose build has stopped. */
+  void dropPartition(Connection connection, Move move) throws SQLException {
+    Jdbc.execute(
+        connection, WriterLocks.SET_LONG_LOCK_TIMEOUT + "; DROP TABLE IF EXISTS " + getTable(move));
+  }
+
   MoveTemplate readTemplate(Connection connection) throws SQLException {
     return Jdbc.queryOptional(
             connection,

@@ -1,7 +1,5 @@
 package dev.lockstep.postgres.change.move;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
@@ -14,6 +12,7 @@ import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.ForwardingChange;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.PeerServers;
 import dev.lockstep.postgres.change.SessionSettings;
@@ -25,22 +24,27 @@ import dev.lockstep.postgres.change.build.context.BuildFailures;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints;
 import dev.lockstep.postgres.change.cutover.ChangeCleanup;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Adds partitions of other shards to the local change: it builds them beside the table, and
  * attaches them in the swap.
  */
-public final class MoveTargetChange implements ChangeExecution {
+public final class MoveTargetChange extends ForwardingChange {
   /** Bounds the memory of the chunks that all incoming partitions are reading. */
   private static final int MAX_READ_COUNT = 8;
 
@@ -52,14 +56,15 @@ public final class MoveTargetChange implements ChangeExecution {
   private final ChangeExecution local;
   private final Intent intent;
   private final TableLayout layout;
-  private final IncomingState state;
+  private final TableLayout incomingLayout;
+  private final PeerServers peers;
   private final ChangeConnections connections;
-  private final Map<Integer, SourceServers> sources = new HashMap<>();
+  private final Map<Integer, SourceServers> sources = new ConcurrentHashMap<>();
   private final Semaphore readPermits = new Semaphore(MAX_READ_COUNT, true);
   private final Semaphore urgentReadPermits = new Semaphore(MAX_READ_COUNT, true);
   private final Path spoolDirectory;
   private final Throttle throttle;
-  private final BooleanSupplier replicationConfirmation;
+
   private final BuildFailures failures;
   private final AtomicBoolean started = new AtomicBoolean();
   private final Thread supervisor;
@@ -67,7 +72,13 @@ public final class MoveTargetChange implements ChangeExecution {
   /** By new partition id. */
   private final Map<Long, RunningBuild> builds = new ConcurrentHashMap<>();
 
-  private volatile List<Move> moves;
+  private final Semaphore revisions = new Semaphore(0);
+
+  /** The plan whose objects exist. */
+  private volatile ChangePlan storedPlan;
+
+  /** The new partition ids of the moves that any known plan has cancelled. */
+  private final Set<Long> cancelledIds = ConcurrentHashMap.newKeySet();
 
   public MoveTargetChange(
       ChangeExecution local,
@@ -78,39 +89,66 @@ public final class MoveTargetChange implements ChangeExecution {
     this.local = local;
     this.intent = intent;
     this.layout = layout;
-    String namespace = Namespaces.getIncoming(intent.tableId(), intent.targetVersion());
-    this.state =
-        new IncomingState(
-            new TableLayout(
-                layout.liveNamespace(), layout.tableName(), namespace, namespace, namespace));
-    SessionSettings settings = new SessionSettings(intent.plan().settings());
-    this.connections = new ChangeConnections(environment, state.layout(), settings);
+    this.peers = peers;
+    this.storedPlan = intent.plan();
+    this.incomingLayout =
+        createLayout(Namespaces.getIncoming(intent.tableId(), intent.targetVersion()));
+    this.connections =
+        new ChangeConnections(
+            environment, incomingLayout, new SessionSettings(intent.plan().settings()));
     this.throttle = new Throttle(environment, connections);
-    this.replicationConfirmation = peers::confirmReplication;
     this.failures = new BuildFailures(intent);
-    this.moves = intent.plan().listMoves(intent.shardId());
     this.spoolDirectory = environment.getSpoolDirectory();
-    for (Move move : moves) {
-      sources.computeIfAbsent(
-          move.getSourceShardId(),
-          shardId -> new SourceServers(peers, shardId, state.layout(), settings));
-    }
     this.supervisor =
         Thread.ofVirtual()
-            .name("build-" + namespace)
+            .name("build-" + incomingLayout.workNamespace())
             .unstarted(() -> failures.runWithRetries(this::superviseBuilds));
+  }
+
+  @Override
+  public ChangeExecution getDelegate() {
+    return local;
   }
 
   /** Adopts the cancellations in the current {@code plan}. Never blocks. */
   public void updateMoves(ChangePlan plan) {
-    moves = plan.listMoves(intent.shardId());
+    plan.moves().stream()
+        .filter(Move::cancelled)
+        .map(Move::newPartitionId)
+        .forEach(cancelledIds::add);
+  }
+
+  private List<Move> listMoves() {
+    return storedPlan.listIncomingMoves(intent.shardId()).stream()
+        .filter(move -> !cancelledIds.contains(move.newPartitionId()))
+        .toList();
+  }
+
+  /** The moves of the submitted plan share a namespace, and each added one has its own. */
+  private IncomingState getState(Move move) {
+    return move.isAdded()
+        ? new IncomingState(
+            createLayout(
+                Namespaces.getIncoming(
+                    intent.tableId(), intent.targetVersion(), move.newPartitionId())))
+        : new IncomingState(incomingLayout);
+  }
+
+  private TableLayout createLayout(String namespace) {
+    return new TableLayout(
+        layout.liveNamespace(), layout.tableName(), namespace, namespace, namespace);
+  }
+
+  private Map<IncomingState, List<Move>> groupByState(List<Move> moves) {
+    return moves.stream()
+        .collect(Collectors.groupingBy(this::getState, LinkedHashMap::new, Collectors.toList()));
   }
 
   /** Copies the remaining writes of a source. See {@link IncomingBuild#drainSource}. */
   public void drainSource(int sourceShardId, String serverRun, boolean last)
       throws SQLException, InterruptedException {
     List<Move> drained =
-        moves.stream().filter(move -> move.getSourceShardId() == sourceShardId).toList();
+        listMoves().stream().filter(move -> move.getSourceShardId() == sourceShardId).toList();
     ParallelTasks.runTasks(
         drained.size(),
         index ->
@@ -124,19 +162,6 @@ public final class MoveTargetChange implements ChangeExecution {
   }
 
   @Override
-  public void begin(TransactionHook hook) throws SQLException, InterruptedException {
-    local.begin(
-        hook.andThen(
-            connection -> {
-              try {
-                state.createObjects(connection, intent.plan(), moves);
-              } catch (SQLException failure) {
-                throw failures.recordIfPermanent(failure);
-              }
-            }));
-  }
-
-  @Override
   public void startBuild() {
     local.startBuild();
     if (!started.getAndSet(true)) {
@@ -144,15 +169,61 @@ public final class MoveTargetChange implements ChangeExecution {
     }
   }
 
-  private void superviseBuilds() throws SQLException, InterruptedException {
-    MoveTemplate template = connections.callWithConnection(state::readTemplate);
+  @Override
+  public void begin(TransactionHook hook) throws SQLException, InterruptedException {
+    local.begin(hook.andThen(connection -> createObjects(connection, storedPlan, listMoves())));
+  }
+
+  @Override
+  public void reviseMoves(ChangePlan plan, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    updateMoves(plan);
+    stopBuildsExcept(listMoves());
+    List<Move> earlier = storedPlan.listIncomingMoves(intent.shardId());
+    List<Move> added = new ArrayList<>(plan.listIncomingMoves(intent.shardId()));
+    added.removeAll(earlier);
+    local.reviseMoves(
+        plan,
+        hook.andThen(
+            connection -> {
+              for (Move move : earlier) {
+                if (cancelledIds.contains(move.newPartitionId())) {
+                  getState(move).dropPartition(connection, move);
+                }
+              }
+              createObjects(connection, plan, added);
+            }));
+  }
+
+  private void createObjects(Connection connection, ChangePlan plan, List<Move> moves)
+      throws SQLException {
     try {
-      for (Move move : moves) {
-        builds.put(move.newPartitionId(), startPartition(move, template));
+      for (Map.Entry<IncomingState, List<Move>> group : groupByState(moves).entrySet()) {
+        group.getKey().createObjects(connection, plan, group.getValue());
       }
+    } catch (SQLException failure) {
+      throw failures.recordIfPermanent(failure);
+    }
+  }
+
+  @Override
+  public void startMoves(ChangePlan plan) {
+    if (plan.moveRevision() > storedPlan.moveRevision()) {
+      storedPlan = plan;
+      revisions.release();
+    }
+    local.startMoves(plan);
+  }
+
+  private void superviseBuilds() throws SQLException, InterruptedException {
+    while (listMoves().isEmpty()) {
+      revisions.acquire();
+    }
+    try {
       while (failures.getPermanentFailure() == null) {
-        Thread.sleep(GrowthMonitor.SAMPLE_INTERVAL);
-        stopBuildsExcept(moves);
+        startBuilds();
+        var _ = revisions.tryAcquire(GrowthMonitor.SAMPLE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        stopBuildsExcept(listMoves());
         throttle.getDiskGuard().checkReserve();
         recordGrowth();
       }
@@ -161,18 +232,35 @@ public final class MoveTargetChange implements ChangeExecution {
     }
   }
 
+  /** The monitor keeps a build from starting after a revision has stopped the cancelled ones. */
+  private synchronized void startBuilds() throws SQLException, InterruptedException {
+    List<Move> missing = listMoves().stream().filter(move -> findBuild(move).isEmpty()).toList();
+    for (Map.Entry<IncomingState, List<Move>> group : groupByState(missing).entrySet()) {
+      MoveTemplate template = connections.callWithConnection(group.getKey()::readTemplate);
+      group
+          .getValue()
+          .forEach(move -> builds.put(move.newPartitionId(), startPartition(move, template)));
+    }
+  }
+
   private RunningBuild startPartition(Move move, MoveTemplate template) {
-    SourcePartition source = new SourcePartition(createRowSource(move), layout, move, template);
+    SourcePartition source =
+        new SourcePartition(
+            createRowSource(move),
+            layout,
+            move,
+            template,
+            new CaptureOwnership(layout, storedPlan));
     Throttle buildThrottle = isBusiest(move) ? throttle.createSibling() : throttle;
     IncomingBuild build =
         new IncomingBuild(
             new IncomingContext(
                 source,
-                state,
+                getState(move),
                 connections,
                 buildThrottle,
                 spoolDirectory,
-                replicationConfirmation));
+                peers::confirmReplication));
     GrowthMonitor growth =
         new GrowthMonitor(source, () -> build.getState().phase() != PartitionPhase.READY);
     growth.start();
@@ -196,25 +284,31 @@ public final class MoveTargetChange implements ChangeExecution {
   }
 
   private RemoteRowSource createRowSource(Move move) {
-    List<Move> sourceMoves = intent.plan().listMoves(move.getSourceShardId());
+    List<Move> sourceMoves = storedPlan.listOutgoingMoves(move.getSourceShardId());
     return new RemoteRowSource(
-        requireNonNull(sources.get(move.getSourceShardId())),
+        sources.computeIfAbsent(
+            move.getSourceShardId(),
+            shardId ->
+                new SourceServers(
+                    peers, shardId, incomingLayout, new SessionSettings(intent.plan().settings()))),
         layout.qualifyLive(move.partition().name()),
         isBusiest(move) ? urgentReadPermits : readPermits,
         Math.max(1, sourceMoves.size()),
         isBusiest(move));
   }
 
-  /** The plan lists a source's busiest partition first. */
+  /** The submitted plan lists a source's busiest partition first. */
   private boolean isBusiest(Move move) {
-    return intent.plan().listMoves(move.getSourceShardId()).indexOf(move) <= 0;
+    return !move.isAdded()
+        && intent.plan().listOutgoingMoves(move.getSourceShardId()).indexOf(move) <= 0;
   }
 
-  private void stopBuildsExcept(List<Move> retained) {
+  private synchronized void stopBuildsExcept(List<Move> retained) {
     Map<Long, RunningBuild> stopped = new HashMap<>(builds);
     retained.forEach(move -> stopped.remove(move.newPartitionId()));
     stopped.values().forEach(running -> running.growth().close());
     ParallelTasks.stopThreads(stopped.values().stream().map(RunningBuild::thread).toList());
+    builds.keySet().removeAll(stopped.keySet());
   }
 
   private Optional<IncomingBuild> findBuild(Move move) {
@@ -226,7 +320,7 @@ public final class MoveTargetChange implements ChangeExecution {
     BuildProgress progress = local.getProgress();
     Map<String, PartitionState> partitions = new HashMap<>(progress.partitions());
     String wait = null;
-    for (Move move : moves) {
+    for (Move move : listMoves()) {
       Optional<IncomingBuild> build = findBuild(move);
       build.ifPresent(running -> partitions.put(move.partition().name(), running.getState()));
       if (build.filter(IncomingBuild::isReady).isEmpty()) {
@@ -260,23 +354,30 @@ public final class MoveTargetChange implements ChangeExecution {
     local.prepare(
         hook.andThen(
             connection -> {
-              state.recordVote(connection, moves);
-              try {
-                state.rehearseAttachment(connection, moves, intent.plan(), layout);
-              } catch (SQLException failure) {
-                throw failures.recordIfPermanent(failure);
+              for (Map.Entry<IncomingState, List<Move>> group :
+                  groupByState(listMoves()).entrySet()) {
+                group.getKey().recordVote(connection, group.getValue());
+                try {
+                  group
+                      .getKey()
+                      .rehearseAttachment(connection, group.getValue(), intent.plan(), layout);
+                } catch (SQLException failure) {
+                  throw failures.recordIfPermanent(failure);
+                }
               }
             }));
   }
 
   @Override
-  public boolean excludesReaders() {
-    return local.excludesReaders();
-  }
-
-  @Override
   public void withdrawVote(TransactionHook hook) throws SQLException, InterruptedException {
-    local.withdrawVote(hook.andThen(connection -> state.setVoted(connection, moves, false)));
+    local.withdrawVote(
+        hook.andThen(
+            connection -> {
+              for (Map.Entry<IncomingState, List<Move>> group :
+                  groupByState(listMoves()).entrySet()) {
+                group.getKey().setVoted(connection, group.getValue(), false);
+              }
+            }));
   }
 
   @Override
@@ -284,39 +385,40 @@ public final class MoveTargetChange implements ChangeExecution {
     stopBuilds();
     local.swap(
         hook.andBeforeCommit(
-            connection -> state.attachPartitions(connection, moves, intent.tableId())),
+            connection -> {
+              for (Map.Entry<IncomingState, List<Move>> group :
+                  groupByState(listMoves()).entrySet()) {
+                group.getKey().attachPartitions(connection, group.getValue(), intent.tableId());
+              }
+            }),
         gate);
-  }
-
-  @Override
-  public void abort(TransactionHook hook) throws SQLException, InterruptedException {
-    local.abort(hook.andThen(_ -> stopBuilds()));
-  }
-
-  @Override
-  public void addPartition(String partitionName, TransactionHook hook)
-      throws SQLException, InterruptedException {
-    local.addPartition(partitionName, hook);
-  }
-
-  @Override
-  public void dropPartition(String partitionName, TransactionHook hook)
-      throws SQLException, InterruptedException {
-    local.dropPartition(partitionName, hook);
   }
 
   @Override
   public void cleanUp() throws SQLException, InterruptedException {
     stopBuilds();
     sources.values().forEach(SourceServers::close);
-    Thread.sleep(ChangeCleanup.HANDOFF_RECOVERY_TIME);
+    List<Move> received =
+        storedPlan.moves().stream()
+            .filter(move -> move.targetShardId() == intent.shardId())
+            .toList();
+    if (!received.isEmpty()) {
+      Thread.sleep(ChangeCleanup.HANDOFF_RECOVERY_TIME);
+    }
     // An exiting backend unmaps the shared buffers that it has used.
     while (connections.closeIdleConnection()) {
       Thread.sleep(CONNECTION_CLOSE_INTERVAL);
     }
-    new ChangeCleanup(layout, connections, new Checkpoints(layout))
-        .dropNamespace(state.layout().shadowNamespace(), _ -> {});
+    for (IncomingState state : groupByState(received).keySet()) {
+      new ChangeCleanup(layout, connections, new Checkpoints(layout))
+          .dropNamespace(state.layout().shadowNamespace(), _ -> {});
+    }
     local.cleanUp();
+  }
+
+  @Override
+  public void abort(TransactionHook hook) throws SQLException, InterruptedException {
+    local.abort(hook.andThen(_ -> stopBuilds()));
   }
 
   @Override

@@ -1,14 +1,11 @@
 package dev.lockstep.postgres.change.move;
 
-import static dev.lockstep.core.Sql.quoteIdentifier;
-
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.core.model.Strategy;
-import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeConnections;
@@ -18,15 +15,11 @@ import dev.lockstep.postgres.change.SwapBlockerMonitor;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.WriterLocks;
-import dev.lockstep.postgres.change.capture.CaptureTriggers;
 import dev.lockstep.postgres.change.capture.OutgoingPartitions;
-import dev.lockstep.postgres.change.checkpoint.Checkpoints;
-import dev.lockstep.postgres.change.cutover.ChangeCleanup;
 import dev.lockstep.postgres.change.cutover.OwnedHosting;
-import java.sql.Connection;
+import dev.lockstep.postgres.change.cutover.SourceNamespaces;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +35,8 @@ public final class PlacementChange implements ChangeExecution {
   private final TableLayout layout;
   private final ChangeConnections connections;
   private final SwapBlockerMonitor blockers;
-  private final ChangeCleanup cleanup;
+  private final OutgoingPartitions outgoing;
+  private final SourceNamespaces namespaces;
   private final PeriodicTask blockerSampling;
   private final AtomicBoolean started = new AtomicBoolean();
   private volatile @Nullable String blockerWait = "a sample of the table's locks";
@@ -52,7 +46,8 @@ public final class PlacementChange implements ChangeExecution {
     this.layout = layout;
     this.connections = connections;
     this.blockers = new OwnedHosting(layout).createBlockerMonitor(Strategy.IN_PLACE);
-    this.cleanup = new ChangeCleanup(layout, connections, new Checkpoints(layout));
+    this.outgoing = new OutgoingPartitions(intent, layout);
+    this.namespaces = new SourceNamespaces(layout, connections);
     this.blockerSampling =
         new PeriodicTask(
             "lock sampling of " + layout.workNamespace(),
@@ -74,15 +69,7 @@ public final class PlacementChange implements ChangeExecution {
 
   @Override
   public void begin(TransactionHook hook) throws SQLException, InterruptedException {
-    runUnlocked(
-        hook,
-        connection ->
-            Jdbc.execute(
-                connection,
-                "CREATE SCHEMA %s; CREATE SCHEMA %s"
-                    .formatted(
-                        quoteIdentifier(layout.workNamespace()),
-                        quoteIdentifier(layout.retiredNamespace()))));
+    runUnlocked(hook, namespaces::createNamespaces);
   }
 
   @Override
@@ -126,26 +113,14 @@ public final class PlacementChange implements ChangeExecution {
                 ChangeConnections.Durability.LOCAL,
                 hook,
                 _ -> {},
-                this::detachPartitions),
+                outgoing::detachPartitions),
             LockPolicy.TERMINATE_QUERIES,
             gate);
   }
 
-  private void detachPartitions(Connection connection) throws SQLException {
-    for (String name : new OutgoingPartitions(intent, layout).readNames(connection)) {
-      Jdbc.execute(
-          connection,
-          "ALTER TABLE %1$s DETACH PARTITION %2$s; ALTER TABLE %2$s SET SCHEMA %3$s"
-              .formatted(
-                  layout.getLiveTable(),
-                  layout.qualifyLive(name),
-                  quoteIdentifier(layout.retiredNamespace())));
-    }
-  }
-
   @Override
   public void abort(TransactionHook hook) throws SQLException, InterruptedException {
-    runUnlocked(hook, connection -> CaptureTriggers.disableFunctions(connection, layout));
+    runUnlocked(hook, namespaces::disableCapture);
   }
 
   @Override
@@ -162,19 +137,7 @@ public final class PlacementChange implements ChangeExecution {
 
   @Override
   public void cleanUp() throws SQLException, InterruptedException {
-    if (connections.callWithConnection(
-        connection ->
-            Jdbc.queryOne(
-                connection,
-                "SELECT to_regnamespace(?) IS NOT NULL",
-                row -> row.getBoolean(1),
-                layout.workNamespace()))) {
-
-      cleanup.checkRetiredTables(Set.of(), OutgoingPartitions.listMovedNames(intent));
-      cleanup.dropNamespace(layout.retiredNamespace(), _ -> {});
-      cleanup.dropTriggers();
-      cleanup.dropNamespace(layout.workNamespace(), _ -> {});
-    }
+    namespaces.dropObjects(outgoing.listMovedNames());
   }
 
   @Override

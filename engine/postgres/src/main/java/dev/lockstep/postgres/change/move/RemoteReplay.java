@@ -184,7 +184,7 @@ final class RemoteReplay {
         QUERY_STATE.formatted(
             table,
             quoteLiteral(table),
-            SourcePartition.SERVER_RUN,
+            source.buildOwnedServerRun(),
             QUERY_END_BLOCK.formatted(table, searchStart),
             entryCountQuery),
         row -> {

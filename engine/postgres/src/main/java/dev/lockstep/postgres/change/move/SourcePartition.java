@@ -16,7 +16,12 @@ import java.sql.SQLException;
 
 /** A moving partition on its source shard, as the target reads it. */
 @SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
-record SourcePartition(RemoteRowSource rows, TableLayout layout, Move move, MoveTemplate template) {
+record SourcePartition(
+    RemoteRowSource rows,
+    TableLayout layout,
+    Move move,
+    MoveTemplate template,
+    CaptureOwnership ownership) {
   /** Identifies one run of one server. A crash or a failover can lose commits that it has shown. */
   static final String SERVER_RUN =
       "concat(current_setting('port'), '@', extract(epoch FROM pg_postmaster_start_time()))";
@@ -26,7 +31,7 @@ record SourcePartition(RemoteRowSource rows, TableLayout layout, Move move, Move
       SELECT relation::bigint, %s, pg_relation_filenode(relation),
         pg_relation_size(relation) / current_setting('block_size')::integer
       FROM lockstep.managed_partition, to_regclass(format('%%I.%%I', ?::text, partition_name)) relation
-      WHERE partition_id = ? AND NOT pg_is_in_recovery()
+      WHERE partition_id = ? AND NOT pg_is_in_recovery() AND %s
         AND to_regclass(format('%%I.log_%%s', ?::text, relation::oid)) IS NOT NULL
       """;
 
@@ -51,7 +56,7 @@ record SourcePartition(RemoteRowSource rows, TableLayout layout, Move move, Move
   Capture readCapture(Connection connection) throws SQLException {
     return Jdbc.queryOptional(
             connection,
-            QUERY_CAPTURE.formatted(SERVER_RUN),
+            QUERY_CAPTURE.formatted(SERVER_RUN, ownership.buildCondition(move)),
             row ->
                 new Capture(
                     new PartitionTables(
@@ -68,6 +73,11 @@ record SourcePartition(RemoteRowSource rows, TableLayout layout, Move move, Move
                     "shard %d does not capture partition %s yet"
                         .formatted(move.getSourceShardId(), move.partition().name()),
                     SqlState.SERIALIZATION_FAILURE));
+  }
+
+  /** Returns {@link #SERVER_RUN} as an expression that is null once another move owns the log. */
+  String buildOwnedServerRun() {
+    return "CASE WHEN %s THEN %s END".formatted(ownership.buildCondition(move), SERVER_RUN);
   }
 
   /** Returns the connections to the source's primary. */

@@ -216,6 +216,20 @@ public final class ShadowHierarchy {
     return !newPartitions.isEmpty();
   }
 
+  /** Drops the shadows of partitions that another shard builds. Their capture continues for it. */
+  public void releasePartitions(Connection connection, List<String> names) throws SQLException {
+    Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
+    checkpoints.lockStage(connection, Set.of(Stage.BUILDING));
+    for (String name : names) {
+      Optional<PartitionCheckpoint> checkpoint = checkpoints.findPartition(connection, name);
+      if (checkpoint.isPresent()) {
+        checkpoints.removePartition(connection, checkpoint.get().tables());
+        Jdbc.execute(
+            connection, "DROP TABLE IF EXISTS " + checkpoint.get().tables().getShadowTable());
+      }
+    }
+  }
+
   /** Drops the objects of a partition that the same transaction dropped or detached. */
   public void dropPartition(Connection connection, String name) throws SQLException {
     checkpoints.lockStage(connection, OPEN_STAGES);
