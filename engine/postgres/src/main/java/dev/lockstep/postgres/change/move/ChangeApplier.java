@@ -49,7 +49,7 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
       """;
 
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
-  private record Batch(byte[] file, int rowCount, boolean staged) {}
+  private record Batch(byte[] rows, int rowCount, boolean staged) {}
 
   private record Transaction(int rowCount, @Nullable Batch nextBatch) {}
 
@@ -78,17 +78,17 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
                     source,
                     newRowQuery,
                     BATCH_BYTES,
-                    (file, count) ->
-                        submitBatch(batches, new Batch(file, count, false), listener)));
+                    (rows, count) ->
+                        submitBatch(batches, new Batch(rows, count, false), listener)));
             rowCount.addAndGet(
                 BinaryCopy.exportBatches(
                     source,
                     changeQuery,
                     STAGED_BATCH_BYTES,
-                    (file, count) -> submitBatch(batches, new Batch(file, count, true), listener)));
+                    (rows, count) -> submitBatch(batches, new Batch(rows, count, true), listener)));
           } else {
             Batch batch = batches.take();
-            while (batch.file().length > 0) {
+            while (batch.rows().length > 0) {
               Batch next = applyBatches(batch, batches, listener);
               batch = next != null ? next : batches.take();
             }
@@ -101,7 +101,7 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
   /** The queue and the workers would multiply the memory of wide rows. */
   private void submitBatch(BlockingQueue<Batch> batches, Batch batch, BatchListener listener)
       throws SQLException, InterruptedException {
-    if (batch.file().length > MAX_QUEUED_BATCH_BYTES) {
+    if (batch.rows().length > MAX_QUEUED_BATCH_BYTES) {
       applyBatches(batch, null, listener);
     } else {
       batches.put(batch);
@@ -143,7 +143,7 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
           try (BinaryCopy copy = startStaging(connection)) {
             rowCount =
                 BinaryCopy.exportBatches(
-                    source, query, BATCH_BYTES, (file, _) -> copy.importRows(file));
+                    source, query, BATCH_BYTES, (rows, _) -> copy.importRows(rows));
             copy.finishImport();
           }
           if (rowCount > 0) {
@@ -177,7 +177,7 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
 
   private Transaction applyStagedRows(Connection connection, Batch batch) throws SQLException {
     try (BinaryCopy copy = startStaging(connection)) {
-      copy.importRows(batch.file());
+      copy.importRows(batch.rows());
       copy.finishImport();
     }
     Jdbc.execute(connection, ReplayStatements.USE_INDEX_LOOKUPS + buildDelete() + buildInsert());
@@ -191,7 +191,7 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
     Batch batch = first;
     try (BinaryCopy copy = startCopy(connection, false)) {
       for (int count = 1; batch != null && !batch.staged(); count++) {
-        copy.importRows(batch.file());
+        copy.importRows(batch.rows());
         rowCount += batch.rowCount();
         batch =
             queue == null || count == MAX_BATCHES_PER_COPY

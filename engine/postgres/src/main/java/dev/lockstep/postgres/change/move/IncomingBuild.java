@@ -15,7 +15,7 @@ import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.build.PartitionBuild;
 import dev.lockstep.postgres.change.build.context.BuildFailures;
 import dev.lockstep.postgres.change.build.context.LocalRowSource;
-import dev.lockstep.postgres.change.build.copy.BlockStream;
+import dev.lockstep.postgres.change.build.context.ChunkCursor;
 import dev.lockstep.postgres.change.build.verify.BlockVerifier;
 import dev.lockstep.postgres.change.move.RemoteReplay.Round;
 import dev.lockstep.postgres.change.move.SourcePartition.Capture;
@@ -56,13 +56,11 @@ final class IncomingBuild extends PartitionBuild {
 
   private final IncomingContext context;
   private final ReentrantLock roundLock = new ReentrantLock(true);
-  private volatile double growthBytesPerSecond;
   private volatile double rowsPerBlock = ESTIMATED_ROWS_PER_BLOCK;
   private volatile long readyUntilNanos = System.nanoTime();
   private volatile long nextRoundNanos = System.nanoTime();
 
   private @Nullable RemoteReplay attemptReplay;
-  private long attemptStartNanos;
 
   /** Present while the partition is verified and no round has failed. Guarded by roundLock. */
   private @Nullable RemoteReplay verifiedReplay;
@@ -70,10 +68,6 @@ final class IncomingBuild extends PartitionBuild {
   IncomingBuild(IncomingContext context) {
     super(context.getTable(), PartitionPhase.PENDING);
     this.context = context;
-  }
-
-  double getGrowthRate() {
-    return getPhase().compareTo(PartitionPhase.INDEXING) <= 0 ? growthBytesPerSecond : 0;
   }
 
   boolean isReady() {
@@ -86,7 +80,6 @@ final class IncomingBuild extends PartitionBuild {
         context.connections().callInTransaction(Durability.ASYNCHRONOUS, this::lockCheckpoint);
     Capture capture = readCapture();
     attemptReplay = new RemoteReplay(context, capture, checkpoint);
-    attemptStartNanos = System.nanoTime();
     try {
       runOperations(capture.getIncarnation(), Rejection.NONE, () -> {});
     } catch (SQLException failure) {
@@ -144,7 +137,7 @@ final class IncomingBuild extends PartitionBuild {
   @Override
   protected void startCapture() throws SQLException, InterruptedException {
     Capture capture = getReplay().getCapture();
-    context.throttle().getDiskGuard().awaitSpace(capture.blockCount() * BlockStream.BLOCK_BYTES);
+    context.throttle().getDiskGuard().awaitSpace(capture.blockCount() * ChunkCursor.BLOCK_BYTES);
     getReplay()
         .commitCheckpoint(
             Durability.ASYNCHRONOUS,
@@ -164,11 +157,6 @@ final class IncomingBuild extends PartitionBuild {
 
   private void runStream(BuildCheckpoint checkpoint, Duration timeLimit)
       throws SQLException, InterruptedException {
-    long grownBlockCount = readCapture().blockCount() - getReplay().getCapture().blockCount();
-    growthBytesPerSecond =
-        grownBlockCount
-            * BlockStream.BLOCK_BYTES
-            / Math.max(1, (System.nanoTime() - attemptStartNanos) / 1e9);
     copiedRowCount.set((long) (checkpoint.startBlock() * rowsPerBlock));
     new RemoteCopier(context, getReplay()).streamBlocks(copiedRowCount, timeLimit);
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.move;
 
+import dev.lockstep.postgres.change.build.copy.ChunkRelay;
 import dev.lockstep.core.build.BuildCheckpoint;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
@@ -81,7 +82,7 @@ final class RemoteCopier implements CopyStream.Source {
                 connection ->
                     ChunkCursor.scaleBlockCount(connection, source.getTable(), CHUNK_BLOCK_COUNT));
     ChunkRelay relay =
-        new ChunkRelay(
+        ChunkRelay.createRemote(
             source.rows(),
             target,
             source.getPrimary().callWithConnection(replay.getCapture().tables()::hasToast));

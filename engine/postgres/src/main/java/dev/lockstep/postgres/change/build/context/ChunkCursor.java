@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Distributes a range of blocks over parallel readers, in chunks and in order. Thread-safe. */
 public final class ChunkCursor {
+  public static final long BLOCK_BYTES = 8_192;
+
   /** Processes one chunk. */
   @FunctionalInterface
   public interface ChunkReader {

@@ -1,8 +1,9 @@
 package dev.lockstep.postgres.change.build.copy;
 
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.change.SqlFailures;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -56,21 +57,28 @@ public final class BinaryCopy implements AutoCloseable {
     input.writeToCopy(HEADER, 0, HEADER.length);
   }
 
-  /** Receives a binary COPY file with {@code rowCount} rows. */
+  /** Receives {@code rowCount} rows in the binary format, without a header or trailer. */
   @FunctionalInterface
   public interface BatchConsumer {
-    void acceptBatch(byte[] file, int rowCount) throws SQLException, InterruptedException;
+    void acceptBatch(byte[] rows, int rowCount) throws SQLException, InterruptedException;
   }
 
   /**
-   * Passes the rows of {@code query} on in nonempty files of about {@code batchBytes}, and returns
+   * Passes the rows of {@code query} on in nonempty batches of about {@code batchBytes}, and returns
    * their number.
    */
   public static long exportBatches(
       Connection connection, String query, int batchBytes, BatchConsumer consumer)
       throws SQLException, InterruptedException {
+    return exportBatches(connection, query, batchBytes, Duration.ZERO, consumer);
+  }
+
+  /** Starts to read {@code readDelay} after the first rows have arrived. */
+  static long exportBatches(
+      Connection connection, String query, int batchBytes, Duration readDelay, BatchConsumer consumer)
+      throws SQLException, InterruptedException {
     try {
-      return transferRows(connection, query, batchBytes, consumer);
+      return transferRows(connection, query, batchBytes, readDelay, consumer);
     } catch (SQLException failure) {
       if (!SqlFailures.describeFailure(failure).contains('"' + LARGE_ROW_MARKER)) {
         throw failure;
@@ -84,26 +92,27 @@ public final class BinaryCopy implements AutoCloseable {
   }
 
   private static long transferRows(
-      Connection connection, String query, int batchBytes, BatchConsumer consumer)
+      Connection connection, String query, int batchBytes, Duration readDelay, BatchConsumer consumer)
       throws SQLException, InterruptedException {
     CopyOut output = startExport(connection, query);
     try {
+      TimeUnit.NANOSECONDS.sleep(readDelay.toNanos());
       // Each message is one row. The first also has the header, and the last is the trailer.
-      ByteArrayOutputStream rows = new ByteArrayOutputStream(batchBytes);
+      ByteBuffer rows = ByteBuffer.allocate(batchBytes);
       int rowCount = 0;
       int offset = HEADER.length;
       for (byte[] row = output.readFromCopy(); row != null; row = output.readFromCopy()) {
         int length = row.length - offset;
         boolean isTrailer = Arrays.equals(row, offset, row.length, TRAILER, 0, TRAILER.length);
-        if (rowCount > 0 && (isTrailer || rows.size() + length > batchBytes)) {
-          consumer.acceptBatch(createFile(rows.toByteArray(), 0), rowCount);
-          rows.reset();
+        if (rowCount > 0 && (isTrailer || length > rows.remaining())) {
+          consumer.acceptBatch(Arrays.copyOf(rows.array(), rows.position()), rowCount);
+          rows.clear();
           rowCount = 0;
         }
         if (length > batchBytes) {
-          consumer.acceptBatch(createFile(row, offset), 1);
+          consumer.acceptBatch(Arrays.copyOfRange(row, offset, row.length), 1);
         } else if (!isTrailer) {
-          rows.write(row, offset, length);
+          rows.put(row, offset, length);
           rowCount++;
         }
         offset = 0;
@@ -112,14 +121,6 @@ public final class BinaryCopy implements AutoCloseable {
     } finally {
       abortIfActive(connection, output);
     }
-  }
-
-  private static byte[] createFile(byte[] rows, int offset) {
-    return ByteBuffer.allocate(HEADER.length + rows.length - offset + TRAILER.length)
-        .put(HEADER)
-        .put(rows, offset, rows.length - offset)
-        .put(TRAILER)
-        .array();
   }
 
   /**
@@ -137,9 +138,9 @@ public final class BinaryCopy implements AutoCloseable {
         .copyOut("COPY (" + query + ") TO STDOUT (FORMAT binary)");
   }
 
-  /** Appends the rows of {@code file}, a batch of {@link #exportBatches}. */
-  public void importRows(byte[] file) throws SQLException {
-    input.writeToCopy(file, HEADER.length, file.length - HEADER.length - TRAILER.length);
+  /** Appends {@code rows}, a batch of {@link #exportBatches}. */
+  public void importRows(byte[] rows) throws SQLException {
+    input.writeToCopy(rows, 0, rows.length);
   }
 
   /** Ends the COPY. The driver reports a rejected row only here. */

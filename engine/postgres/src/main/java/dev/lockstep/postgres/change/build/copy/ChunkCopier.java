@@ -1,6 +1,6 @@
 package dev.lockstep.postgres.change.build.copy;
 
-import static dev.lockstep.postgres.change.build.copy.BlockStream.BLOCK_BYTES;
+import static dev.lockstep.postgres.change.build.context.ChunkCursor.BLOCK_BYTES;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;

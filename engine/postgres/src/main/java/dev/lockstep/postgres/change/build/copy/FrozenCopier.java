@@ -39,8 +39,6 @@ public final class FrozenCopier implements CopyStream.Source {
   static final long MIN_BLOCK_COUNT = 2_048;
 
   private static final long CHUNK_BLOCKS = 64;
-  private static final int MAX_CONVERTED_CHUNK_BYTES = 4 << 20;
-  private static final int BATCH_BYTES = 64 << 10;
 
   /** The longest time that the open transaction waits for the next chunk. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
@@ -133,28 +131,12 @@ public final class FrozenCopier implements CopyStream.Source {
 
   @Override
   public CopyStream.Relay openRelay(BinaryCopy target) {
-    return new CopyStream.Relay(1, CHUNK_BLOCKS, chunk -> relayChunk(chunk, target));
-  }
-
-  private long relayChunk(BlockRange chunk, BinaryCopy target)
-      throws SQLException, InterruptedException {
-    String rows = "SELECT * FROM " + partition.getLiveTable() + " WHERE " + chunk.buildCondition();
-    AtomicLong byteCount = new AtomicLong();
-    BinaryCopy.BatchConsumer consumer =
-        (file, _) -> {
-          if (byteCount.addAndGet(file.length) > MAX_CONVERTED_CHUNK_BYTES) {
-            throw new SQLException(
-                "the converted rows of one chunk exceed " + MAX_CONVERTED_CHUNK_BYTES + " bytes",
-                SqlState.PROGRAM_LIMIT_EXCEEDED);
-          }
-          target.importRows(file);
-        };
-    return context
-        .connections()
-        .callWithConnection(
-            connection ->
-                BinaryCopy.exportBatches(
-                    connection, context.mapping().row().applyTo(rows), BATCH_BYTES, consumer));
+    ChunkRelay relay = ChunkRelay.createLocal(context.connections(), target);
+    String rows = "SELECT * FROM " + partition.getLiveTable() + " WHERE ";
+    return new CopyStream.Relay(
+        1,
+        CHUNK_BLOCKS,
+        chunk -> relay.relayRows(context.mapping().row().applyTo(rows + chunk.buildCondition())));
   }
 
   /** INSERT keeps out-of-line values compressed, and out of the agent's memory. */

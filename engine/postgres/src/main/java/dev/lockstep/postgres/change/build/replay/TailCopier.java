@@ -1,6 +1,6 @@
 package dev.lockstep.postgres.change.build.replay;
 
-import static dev.lockstep.postgres.change.build.copy.BlockStream.BLOCK_BYTES;
+import static dev.lockstep.postgres.change.build.context.ChunkCursor.BLOCK_BYTES;
 import static dev.lockstep.postgres.change.build.replay.ReplayStatements.BATCH_WEIGHT;
 import static dev.lockstep.postgres.change.build.replay.ReplayStatements.BYTES_PER_WEIGHT;
 import static dev.lockstep.postgres.change.build.replay.ReplayStatements.USE_INDEX_LOOKUPS;
