@@ -1,7 +1,5 @@
 package dev.lockstep.postgres.change.build.copy;
 
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.change.SqlFailures;
 import java.nio.ByteBuffer;
@@ -70,15 +68,8 @@ public final class BinaryCopy implements AutoCloseable {
   public static long exportBatches(
       Connection connection, String query, int batchBytes, BatchConsumer consumer)
       throws SQLException, InterruptedException {
-    return exportBatches(connection, query, batchBytes, Duration.ZERO, consumer);
-  }
-
-  /** Starts to read {@code readDelay} after the first rows have arrived. */
-  static long exportBatches(
-      Connection connection, String query, int batchBytes, Duration readDelay, BatchConsumer consumer)
-      throws SQLException, InterruptedException {
     try {
-      return transferRows(connection, query, batchBytes, readDelay, consumer);
+      return transferRows(connection, query, batchBytes, consumer);
     } catch (SQLException failure) {
       if (!SqlFailures.describeFailure(failure).contains('"' + LARGE_ROW_MARKER)) {
         throw failure;
@@ -92,11 +83,10 @@ public final class BinaryCopy implements AutoCloseable {
   }
 
   private static long transferRows(
-      Connection connection, String query, int batchBytes, Duration readDelay, BatchConsumer consumer)
+      Connection connection, String query, int batchBytes, BatchConsumer consumer)
       throws SQLException, InterruptedException {
     CopyOut output = startExport(connection, query);
     try {
-      TimeUnit.NANOSECONDS.sleep(readDelay.toNanos());
       // Each message is one row. The first also has the header, and the last is the trailer.
       ByteBuffer rows = ByteBuffer.allocate(batchBytes);
       int rowCount = 0;

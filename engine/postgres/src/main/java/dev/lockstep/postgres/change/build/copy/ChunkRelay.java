@@ -5,7 +5,6 @@ import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.build.context.RowSource;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -20,8 +19,6 @@ public final class ChunkRelay {
 
   /** A larger result fails with 54000 if it is repeatable, and is streamed otherwise. */
   private static final int MAX_BUFFERED_BYTES = 4 << 20;
-
-  private static final Duration MAX_READ_DELAY = Duration.ofMillis(20);
 
   /** The driver holds a whole row in memory, so few readers of a process may expect large ones. */
   private static final Semaphore LARGE_ROW_PERMITS = new Semaphore(2, true);
@@ -66,35 +63,26 @@ public final class ChunkRelay {
   private final Reader source;
   private final BinaryCopy target;
   private final boolean hasLargeRows;
-  private final long maxReadDelayNanos;
   private final ReentrantLock targetLock = new ReentrantLock(true);
-  private volatile long readDelayNanos;
 
   private ChunkRelay(
-      Reader source, BinaryCopy target, boolean hasLargeRows, Duration maxReadDelay) {
+      Reader source, BinaryCopy target, boolean hasLargeRows) {
     this.source = source;
     this.target = target;
     this.hasLargeRows = hasLargeRows;
-    this.maxReadDelayNanos = maxReadDelay.toNanos();
   }
 
   /** {@code hasLargeRows} tells whether the table has out-of-line values. */
   public static ChunkRelay createRemote(RowSource source, BinaryCopy target, boolean hasLargeRows) {
-    return new ChunkRelay(source::callRead, target, hasLargeRows, Duration.ZERO);
+    return new ChunkRelay(source::callRead, target, hasLargeRows);
   }
 
-  /**
-   * Creates a relay from the target's own server, whose caller repeats a failed chunk without it.
-   *
-   * <p>A server sends 8 KiB at a time, and each would wake the agent. So the result accumulates in
-   * the socket for most of the time that the previous one took.
-   */
+  /** Creates a relay from the target's own server. Its caller repeats a failed chunk without it. */
   static ChunkRelay createLocal(ChangeConnections connections, BinaryCopy target) {
     return new ChunkRelay(
         read -> connections.callWithConnection(connection -> read.call(connection, true)),
         target,
-        false,
-        MAX_READ_DELAY);
+        false);
   }
 
   /** Returns the number of rows. */
@@ -117,16 +105,10 @@ public final class ChunkRelay {
 
   private Buffer exportRows(Connection connection, String query, boolean repeatable)
       throws SQLException, InterruptedException {
-    long startNanos = System.nanoTime();
     Buffer buffer = new Buffer();
     buffer.rowCount =
         BinaryCopy.exportBatches(
-            connection,
-            query,
-            BATCH_BYTES,
-            Duration.ofNanos(readDelayNanos),
-            (rows, _) -> buffer.addBatch(rows, repeatable));
-    readDelayNanos = Math.min(maxReadDelayNanos, (System.nanoTime() - startNanos) * 2 / 3);
+            connection, query, BATCH_BYTES, (rows, _) -> buffer.addBatch(rows, repeatable));
     return buffer;
   }
 }
