@@ -20,7 +20,7 @@ public final class BuildPlanner {
   public static final Duration MAX_CHUNK_TIME = Duration.ofSeconds(10);
 
   private static final long MAX_REMAINING_BLOCK_COUNT = 1_024;
-  private static final long REMAINDER_DIVISOR = 32;
+  private static final long REMAINDER_DIVISOR = 256;
 
   private BuildPlanner() {}
 
