@@ -28,7 +28,7 @@ public final class JvmOptions {
     List<String> options =
         new ArrayList<>(
             switch (role) {
-              case SHARD -> readOptions("shard", "local-shard");
+              case SHARD -> readOptions("shard", "small-shard", "local-shard");
               case METADATA, COORDINATOR -> readOptions("local-control");
               case GATEWAY -> readOptions("gateway");
             });

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.move;
 
-import dev.lockstep.postgres.change.build.copy.ChunkRelay;
 import dev.lockstep.core.build.BuildCheckpoint;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
@@ -9,6 +8,7 @@ import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.build.context.ChunkCursor;
 import dev.lockstep.postgres.change.build.copy.BinaryCopy;
+import dev.lockstep.postgres.change.build.copy.ChunkRelay;
 import dev.lockstep.postgres.change.build.copy.CopyStream;
 import dev.lockstep.postgres.change.build.copy.DetachedPartition;
 import dev.lockstep.postgres.change.build.copy.ShadowIndexes;

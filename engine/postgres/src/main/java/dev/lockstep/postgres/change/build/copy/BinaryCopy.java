@@ -62,8 +62,8 @@ public final class BinaryCopy implements AutoCloseable {
   }
 
   /**
-   * Passes the rows of {@code query} on in nonempty batches of about {@code batchBytes}, and returns
-   * their number.
+   * Passes the rows of {@code query} on in nonempty batches of about {@code batchBytes}, and
+   * returns their number.
    */
   public static long exportBatches(
       Connection connection, String query, int batchBytes, BatchConsumer consumer)

@@ -65,8 +65,7 @@ public final class ChunkRelay {
   private final boolean hasLargeRows;
   private final ReentrantLock targetLock = new ReentrantLock(true);
 
-  private ChunkRelay(
-      Reader source, BinaryCopy target, boolean hasLargeRows) {
+  private ChunkRelay(Reader source, BinaryCopy target, boolean hasLargeRows) {
     this.source = source;
     this.target = target;
     this.hasLargeRows = hasLargeRows;

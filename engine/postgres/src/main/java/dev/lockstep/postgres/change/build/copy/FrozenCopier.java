@@ -3,7 +3,6 @@ package dev.lockstep.postgres.change.build.copy;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
-import dev.lockstep.core.SqlState;
 import dev.lockstep.core.build.BuildCheckpoint;
 import dev.lockstep.core.build.BuildPlanner;
 import dev.lockstep.core.model.PartitionPhase;
