@@ -1,5 +1,7 @@
 package dev.lockstep.cluster;
 
+import dev.lockstep.core.failover.HostReport;
+import dev.lockstep.core.failover.Slowness;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.ReplicaMethods;
@@ -52,7 +54,8 @@ public record ClusterStatus(
       @Nullable String problem,
       List<BlockedOperation> blocked,
       @Nullable String version,
-      boolean drained) {}
+      boolean drained,
+      @Nullable Slowness slowness) {}
 
   /**
    * A shard; its primary is null during a failover and without a metadata quorum.
@@ -105,6 +108,10 @@ public record ClusterStatus(
   private static Node readNode(ClusterConnection connection, NodeConfig node) {
     Optional<NodeHealth> health = connection.probeNode(node.name());
     LocalNode local = connection.getLocalNode(node.name());
+    List<ReplicaProbe.Response> replies =
+        health.isEmpty() || node.role() != NodeRole.SHARD
+            ? List.of()
+            : connection.rpcClient().collectReplies(List.of(node), ReplicaMethods.PROBE, ReplicaProbe.STATUS_ONLY, MetadataClient.DEFAULT_TIMEOUT);
     return new Node(
         node.name(),
         node.role().name().toLowerCase(Locale.ROOT),
@@ -119,17 +126,8 @@ public record ClusterStatus(
         health.map(NodeHealth::problem).orElse(null),
         health.map(NodeHealth::blocked).orElse(List.of()),
         health.map(NodeHealth::version).orElse(null),
-        health.isPresent()
-            && node.role() == NodeRole.SHARD
-            && connection
-                .rpcClient()
-                .collectReplies(
-                    List.of(node),
-                    ReplicaMethods.PROBE,
-                    ReplicaProbe.STATUS_ONLY,
-                    MetadataClient.DEFAULT_TIMEOUT)
-                .stream()
-                .anyMatch(ReplicaProbe.Response::drained));
+        replies.stream().anyMatch(ReplicaProbe.Response::drained),
+        replies.stream().findFirst().map(ReplicaProbe.Response::host).map(HostReport::slowness).orElse(null));
   }
 
   private static List<Shard> readShards(

@@ -1,5 +1,6 @@
 package dev.lockstep.core.failover;
 
+import java.util.Comparator;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionStart;
@@ -49,19 +50,6 @@ public final class FailoverPlanner {
     long probedAtMillis = Long.MIN_VALUE;
   }
 
-  /** Measures, per shard, how long a condition has held without interruption. */
-  private static final class ConditionTimer {
-    private final Map<Integer, Long> sinceMillis = new HashMap<>();
-
-    long measureAge(int shardId, boolean holds, long nowMillis) {
-      if (!holds) {
-        sinceMillis.remove(shardId);
-        return 0;
-      }
-      return nowMillis - sinceMillis.computeIfAbsent(shardId, _ -> nowMillis);
-    }
-  }
-
   private final long epoch;
   private final FailureDetector detector = new FailureDetector();
   private final Map<String, Node> nodes = new LinkedHashMap<>();
@@ -69,6 +57,9 @@ public final class FailoverPlanner {
   private final ConditionTimer readyToRebalance = new ConditionTimer();
   private final ConditionTimer primaryImpaired = new ConditionTimer();
   private final ConditionTimer standbysDisconnected = new ConditionTimer();
+  private final SlowHostDetector slowHosts = new SlowHostDetector();
+  private final GatewayReachability gateways = new GatewayReachability();
+  private final Map<Integer, Handover> handovers = new HashMap<>();
   private final Map<Integer, Long> resigningTerms = new HashMap<>();
 
   /** The last time at which each recently resigning shard was asked to resign. */
@@ -120,7 +111,7 @@ public final class FailoverPlanner {
             node.probePending = true;
             node.probedAtMillis = nowMillis;
             detector.recordProbe(nodeName, nowMillis);
-            tasks.add(new ProbeTask(nodeName, buildProbe(node)));
+            tasks.add(new ProbeTask(nodeName, buildProbe(nodeName, node, nowMillis)));
           }
         });
     return tasks;
@@ -141,10 +132,22 @@ public final class FailoverPlanner {
     detector.recordFailure(nodeName, refused, nowMillis);
   }
 
+  /** Returns the request for all gateways. */
+  public GatewayProbe buildGatewayProbe() {
+    return gateways.buildProbe(placements);
+  }
+
+  /** Records the reply of one of the cluster's {@code gatewayCount} gateways. */
+  public void recordGatewayResponse(
+      String gatewayName, int gatewayCount, GatewayProbe.Response response, long nowMillis) {
+    gateways.recordResponse(gatewayName, gatewayCount, response, nowMillis);
+  }
+
   /** Returns the commands that start and complete elections. */
   public List<PlacementCommand> planElections(long nowMillis, long timestampMillis) {
     List<ElectionStart> starts = new ArrayList<>();
     List<ElectionResult> results = new ArrayList<>();
+    gateways.expireReports(nowMillis);
     for (ShardPlacement placement : placements) {
       Map<String, ReplicaStatus> statuses = collectStatuses(placement, nowMillis);
       statuses.forEach(
@@ -158,10 +161,11 @@ public final class FailoverPlanner {
               placement.shardId(),
               Election.countDetached(placement, statuses) >= placement.getMajoritySize(),
               nowMillis);
+      planHandover(placement, statuses, nowMillis);
       Optional<ElectionStart> start = planElectionStart(placement, statuses, nowMillis);
       start.ifPresent(starts::add);
       if (start.isEmpty() && placement.primary() == null) {
-        Election.chooseWinner(placement, statuses, majorityAgeMillis, this::isAvoided)
+        Election.chooseWinner(placement, statuses, majorityAgeMillis, name -> isAvoided(name) || !isSuccessor(placement, name))
             .ifPresent(results::add);
       }
       planRebalance(placement, statuses, nowMillis);
@@ -219,9 +223,12 @@ public final class FailoverPlanner {
             .mapToLong(status -> getHighestTerm(status, placement))
             .reduce(placement.term(), Math::max);
     String primary = placement.primary();
+    Handover handover = handovers.get(placement.shardId());
     String reason = null;
     if (highestTerm > placement.term()) {
       reason = "a replica is ahead of the recovered metadata";
+    } else if (handover != null && isDue(handover, placement, statuses, nowMillis)) {
+      reason = handover.reason();
     } else if (impairedMillis >= IMPAIRMENT_TIMEOUT_MILLIS) {
       reason = primary + " does not reach the metadata, or cannot start serving";
     } else if (disconnectedMillis >= DISCONNECTION_TIMEOUT_MILLIS) {
@@ -233,6 +240,45 @@ public final class FailoverPlanner {
         .map(
             text ->
                 new ElectionStart(placement.shardId(), placement.term(), highestTerm + 1, text));
+  }
+
+  /** Looks for a slow or unreachable primary. */
+  private void planHandover(
+      ShardPlacement placement, Map<String, ReplicaStatus> statuses, long nowMillis) {
+    Handover current = handovers.get(placement.shardId());
+    if (current != null && current.hasEnded(placement, nowMillis)) {
+      handovers.remove(placement.shardId());
+    }
+    Map<String, HostReport> reports = new HashMap<>();
+    List<String> candidates = new ArrayList<>();
+    for (String nodeName : placement.replicas()) {
+      ReplicaStatus status = statuses.get(nodeName);
+      ReplicaProbe.Response response = getNode(nodeName).response;
+      if (response != null && response.host() != null) {
+        reports.put(nodeName, response.host());
+      }
+      if (status != null && status.isStreamingIn(placement.term()) && !isAvoided(nodeName)) {
+        candidates.add(nodeName);
+      }
+    }
+    // Without both standbys the election would require the primary, which could win again.
+    boolean hasStandbys = hasMajorityInState(placement, statuses, ReplicaState.STREAMING);
+    gateways
+        .pollHandover(placement, hasStandbys ? candidates : List.of(), nowMillis)
+        .or(() -> slowHosts.pollHandover(placement, statuses, reports, candidates, nowMillis))
+        .ifPresent(handover -> handovers.put(placement.shardId(), handover));
+  }
+
+  private static boolean isDue(
+      Handover handover, ShardPlacement placement, Map<String, ReplicaStatus> statuses, long nowMillis) {
+    return handover.term() == placement.term()
+        && (nowMillis >= handover.deadlineMillis()
+            || countMatching(statuses, status -> isInState(status, placement, ReplicaState.RESIGNED)) > 0);
+  }
+
+  private boolean isSuccessor(ShardPlacement placement, String nodeName) {
+    Handover handover = handovers.get(placement.shardId());
+    return handover == null || handover.successors().contains(nodeName);
   }
 
   /**
@@ -349,6 +395,8 @@ public final class FailoverPlanner {
             && placement.primary() != null
             && isDrained(placement.primary())
             && !placement.listStandbys().stream().allMatch(this::isDrained);
+    Handover handover = handovers.get(placement.shardId());
+    boolean handsOver = handover != null && handover.term() == placement.term();
     boolean ready =
         rebalanceAllowed
             && !isAvoided(placement.replicas().getFirst())
@@ -357,7 +405,7 @@ public final class FailoverPlanner {
             && isInState(preferred, placement, ReplicaState.STREAMING)
             && hasStandbys;
     if (readyToRebalance.measureAge(placement.shardId(), ready, nowMillis) >= REBALANCE_DELAY_MILLIS
-        || drains) {
+        || drains || handsOver) {
       resigningTerms.put(placement.shardId(), placement.term());
       switchoverMillis.put(placement.shardId(), nowMillis);
     } else {
@@ -376,13 +424,21 @@ public final class FailoverPlanner {
   }
 
   private boolean isAvoided(String nodeName) {
-    return isDrained(nodeName) || isIsolated(nodeName);
+    ReplicaProbe.Response response = getNode(nodeName).response;
+    return isDrained(nodeName) || isIsolated(nodeName) || gateways.isAvoided(nodeName)
+        || (response != null && response.host() != null && response.host().isQuarantined());
   }
 
-  private ReplicaProbe buildProbe(Node node) {
+  private ReplicaProbe buildProbe(String nodeName, Node node, long nowMillis) {
     return new ReplicaProbe(
         List.copyOf(node.placements),
-        node.placements.stream().filter(this::isResigning).map(ShardPlacement::shardId).toList());
+        node.placements.stream().filter(this::isResigning).map(ShardPlacement::shardId).toList(),
+        node.placements.stream().anyMatch(placement -> slowHosts.requiresLoad(placement.shardId(), nowMillis)),
+        node.placements.stream()
+            .filter(placement -> nodeName.equals(placement.primary()))
+            .flatMap(placement -> slowHosts.findSlowness(placement, nowMillis).stream())
+            .max(Comparator.comparing(Slowness::handsOver))
+            .orElse(null));
   }
 
   private boolean isResigning(ShardPlacement placement) {

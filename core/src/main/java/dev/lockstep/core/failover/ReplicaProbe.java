@@ -1,5 +1,6 @@
 package dev.lockstep.core.failover;
 
+import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.ShardPlacement;
 import java.util.List;
@@ -10,9 +11,16 @@ import java.util.Optional;
  * pass on those that it has read from the metadata.
  *
  * @param resigningShardIds shards whose primary must resign the term given in {@code placements}
+ * @param measuresLoad whether the node must report its {@link HostLoad}
+ * @param slowness set if the node must suspend bulk work
  */
-public record ReplicaProbe(List<ShardPlacement> placements, List<Integer> resigningShardIds) {
+public record ReplicaProbe(List<ShardPlacement> placements, List<Integer> resigningShardIds,
+    @OptionalField boolean measuresLoad, @OptionalField @Nullable Slowness slowness) {
   public static final ReplicaProbe STATUS_ONLY = new ReplicaProbe(List.of(), List.of());
+
+  public ReplicaProbe(List<ShardPlacement> placements, List<Integer> resigningShardIds) {
+    this(placements, resigningShardIds, false, null);
+  }
 
   /**
    * The replicas of one node.
@@ -25,7 +33,12 @@ public record ReplicaProbe(List<ShardPlacement> placements, List<Integer> resign
       List<ReplicaStatus> replicas,
       @OptionalField boolean drained,
       @OptionalField boolean isolated,
-      @OptionalField List<Integer> idleShardIds) {
+      @OptionalField List<Integer> idleShardIds,
+      @OptionalField @Nullable HostReport host) {
+    public Response(List<ReplicaStatus> replicas, boolean drained, boolean isolated, List<Integer> idleShardIds) {
+      this(replicas, drained, isolated, idleShardIds, null);
+    }
+
     public Response(List<ReplicaStatus> replicas, boolean drained, boolean isolated) {
       this(replicas, drained, isolated, List.of());
     }

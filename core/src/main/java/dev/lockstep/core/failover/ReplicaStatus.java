@@ -78,6 +78,11 @@ public record ReplicaStatus(
    */
   public record Disk(long freeBytes, boolean verified) {}
 
+  /** Returns whether this is a standby that has caught up and streams in {@code currentTerm}. */
+  boolean isStreamingIn(long currentTerm) {
+    return caughtUp && term == currentTerm && state == ReplicaState.STREAMING;
+  }
+
   /** Returns whether the replica provably still has every write that it acknowledged. */
   public boolean isVerified() {
     return caughtUp || (disk != null && disk.verified());

@@ -1,5 +1,8 @@
 package dev.lockstep.shard;
 
+import dev.lockstep.core.failover.Slowness;
+import dev.lockstep.shard.host.HostMonitor;
+import dev.lockstep.shard.host.DiskStatistics;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.participant.BlockedOperation;
@@ -52,6 +55,24 @@ final class ShardMetrics {
                 blocked.changeId(),
                 blocked.action().name(),
                 blocked.redactFailure().reason());
+          }
+        });
+  }
+
+  void registerSlownessGauge(HostMonitor host) {
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_host_slow",
+        "1 while the host suspends bulk work for lack of the resource, and 2 while it receives no primary",
+        List.of("resource"),
+        gauge -> {
+          for (Slowness.Resource resource : Slowness.Resource.values()) {
+            gauge.call(
+                host.findSlowness()
+                    .filter(slowness -> slowness.resource() == resource)
+                    .map(slowness -> slowness.handsOver() ? 2 : 1)
+                    .orElse(0),
+                resource.name());
           }
         });
   }

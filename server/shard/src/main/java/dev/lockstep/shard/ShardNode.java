@@ -1,5 +1,6 @@
 package dev.lockstep.shard;
 
+import dev.lockstep.shard.host.HostMonitor;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.rpc.BlockedOperationSource;
@@ -18,7 +19,7 @@ import java.util.List;
 /** The shard agent: its replicas, and the services that run on those that are primaries. */
 public final class ShardNode {
   private record RunningNode(
-      ControlService control, DataServer dataServer, BulkIsolation isolation, AutoCloseable servers)
+      ControlService control, DataServer dataServer, BulkIsolation isolation, HostMonitor host, AutoCloseable servers)
       implements AutoCloseable, BlockedOperationSource {
     @Override
     public List<BlockedOperation> listBlockedOperations() {
@@ -27,7 +28,7 @@ public final class ShardNode {
 
     @Override
     public void close() throws Exception {
-      try (dataServer) {
+      try (dataServer; host) {
         isolation.close();
         servers.close();
       }
@@ -43,6 +44,8 @@ public final class ShardNode {
     ShardMetrics metrics = new ShardMetrics(context);
     BulkIsolation isolation =
         new BulkIsolation(context.cluster().clusterId(), context.dataDirectory());
+    HostMonitor host = new HostMonitor(context.dataDirectory(), dataServer::readWriteDelayMillis);
+    isolation.setSuspension(host::suspendsBulkWork);
     ControlService control = new ControlService(context, metadata, dataServer, isolation);
     metrics.registerBlockedGauge(control);
     PrimaryLifecycle observed = metrics.observePrimaries(control);
@@ -65,14 +68,16 @@ public final class ShardNode {
         };
     if (context.cluster().externalShards()) {
       ExternalShard external = new ExternalShard(context, metadata, lifecycle);
-      return new RunningNode(control, dataServer, isolation, external);
+      return new RunningNode(control, dataServer, isolation, host, external);
     }
     HostedReplicas replicas =
-        HostedReplicas.start(context, metadata, lifecycle, dataServer::getWriteRate);
+        HostedReplicas.start(context, metadata, lifecycle, dataServer::getWriteRate, host);
     isolation.start(replicas.getServers());
+    host.start(replicas.getServers().values());
+    metrics.registerSlownessGauge(host);
     metrics.registerGauges(replicas);
     RepositoryService.registerMethods(context, replicas);
     dataServer.setProblemSource(replicas::findProblem);
-    return new RunningNode(control, dataServer, isolation, replicas);
+    return new RunningNode(control, dataServer, isolation, host, replicas);
   }
 }

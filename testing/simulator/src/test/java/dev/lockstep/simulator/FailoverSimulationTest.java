@@ -2,6 +2,7 @@ package dev.lockstep.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.simulator.failover.SlowHostSimulation;
 import dev.lockstep.simulator.failover.FailoverSimulation;
 import org.junit.jupiter.api.Test;
 
@@ -21,5 +22,16 @@ class FailoverSimulationTest {
             "crash",
             "pause",
             "network partition");
+  }
+
+  @Test
+  void replacesOnlySlowAndUnreachablePrimaries() {
+    SeedRunner.Summary summary = SeedRunner.runSeeds(1, 400, SlowHostSimulation::run);
+    assertThat(summary.failures())
+        .as("replay with bin/simulate --slow-hosts --trace --seed SEED")
+        .isEmpty();
+    assertThat(summary.counters())
+        .containsKeys("slow primary", "slow disk under bulk work", "overloaded shard", "stolen processors",
+            "saturated machine", "overloaded small disks", "unreachable primary", "cut-off gateway");
   }
 }

@@ -46,6 +46,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
           node.leader() ? ", leader" : "",
           node.drained() ? ", drained" : "",
           node.problem() == null ? "" : ", " + node.problem());
+      if (node.slowness() != null) {
+        System.out.println("  " + node.slowness().formatText());
+      }
       node.blocked().forEach(blocked -> System.out.println("  " + blocked.formatText()));
     }
     for (ClusterStatus.Shard shard : status.shards()) {

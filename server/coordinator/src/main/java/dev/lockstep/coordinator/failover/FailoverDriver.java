@@ -1,5 +1,9 @@
 package dev.lockstep.coordinator.failover;
 
+import dev.lockstep.common.NodeRole;
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.core.failover.GatewayProbe;
+import dev.lockstep.client.GatewayMethods;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.ReplicaMethods;
@@ -30,6 +34,8 @@ public final class FailoverDriver implements AutoCloseable {
   private static final long SWITCHOVER_TICK_MILLIS = 2;
   private static final long REFRESH_INTERVAL_MILLIS = 1_000;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+  private static final long GATEWAY_PROBE_INTERVAL_MILLIS = 1_000;
+  private static final Duration GATEWAY_PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final RpcClient rpc;
   private final MetadataClient metadata;
@@ -40,6 +46,7 @@ public final class FailoverDriver implements AutoCloseable {
       Thread.ofPlatform().daemon().name("failover").unstarted(this::runPlanner);
   private volatile boolean reachesMostNodes = true;
   private boolean metadataCallPending;
+  private long nextGatewayProbeMillis = Long.MIN_VALUE;
   private long nextRefreshMillis = Long.MIN_VALUE;
 
   private FailoverDriver(RpcClient rpc, MetadataClient metadata, long epoch) {
@@ -77,6 +84,7 @@ public final class FailoverDriver implements AutoCloseable {
         planner
             .planProbes(nowMillis)
             .forEach(task -> Thread.startVirtualThread(() -> sendProbe(task)));
+        probeGatewaysIfDue(nowMillis);
         reachesMostNodes = planner.reachesMostNodes(nowMillis);
         if (!metadataCallPending) {
           startMetadataCall(nowMillis);
@@ -96,6 +104,24 @@ public final class FailoverDriver implements AutoCloseable {
     } catch (RpcException failure) {
       boolean refused = failure.getKind() == RpcException.Kind.NOT_EXECUTED;
       replies.add(() -> planner.recordFailure(task.nodeName(), refused, readClockMillis()));
+    }
+  }
+
+  /** A gateway that does not answer, or runs a release without this method, has no report. */
+  private void probeGatewaysIfDue(long nowMillis) {
+    if (nowMillis < nextGatewayProbeMillis) {
+      return;
+    }
+    nextGatewayProbeMillis = nowMillis + GATEWAY_PROBE_INTERVAL_MILLIS;
+    GatewayProbe probe = planner.buildGatewayProbe();
+    List<NodeConfig> gateways = rpc.getCluster().getNodes(NodeRole.GATEWAY);
+    for (NodeConfig gateway : gateways) {
+      var _ =
+          rpc.callAsync(gateway.name(), GatewayMethods.PROBE, probe, GATEWAY_PROBE_TIMEOUT)
+              .thenAccept(
+                  response ->
+                      replies.add(
+                          () -> planner.recordGatewayResponse(gateway.name(), gateways.size(), response, readClockMillis())));
     }
   }
 

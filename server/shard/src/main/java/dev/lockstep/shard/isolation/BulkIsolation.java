@@ -2,6 +2,7 @@ package dev.lockstep.shard.isolation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.BooleanSupplier;
 import dev.lockstep.postgres.change.throttle.BackendIsolation;
 import dev.lockstep.postgres.server.PostgresServer;
 import java.io.IOException;
@@ -52,6 +53,7 @@ public final class BulkIsolation implements AutoCloseable {
   private volatile boolean closed;
   private volatile @Nullable String problem;
   private volatile @Nullable FlushGate gate;
+  private volatile BooleanSupplier suspension = () -> false;
 
   // Used only by the supervisor.
   private final Map<Integer, BulkProcess> processes = new HashMap<>();
@@ -74,6 +76,15 @@ public final class BulkIsolation implements AutoCloseable {
   public void start(Map<Integer, PostgresServer> serversByShardId) {
     serversByShardId.forEach((id, server) -> servers.put(id, new ServerProcesses(server)));
     supervisor.start();
+  }
+
+  /** While {@code condition} holds, this host admits no bulk work and freezes what is running. */
+  public void setSuspension(BooleanSupplier condition) {
+    suspension = condition;
+  }
+
+  public boolean isSuspended() {
+    return suspension.getAsBoolean();
   }
 
   /** Records that the primary of {@code shardId}, on another node, is doing bulk work. */
@@ -155,9 +166,9 @@ public final class BulkIsolation implements AutoCloseable {
       releaseProcesses();
     } else if (hasIsolated) {
       if (gate == null) {
-        gate = new FlushGate(createProbe(), cgroup);
+        gate = new FlushGate(createProbe(), cgroup, this::isSuspended);
       }
-      adjustPriority(guard.pollStarved(elapsedMillis, runnableCount, usedMillis), runnableCount);
+      adjustPriority(guard.pollStarved(elapsedMillis, runnableCount, usedMillis) && !isSuspended(), runnableCount);
     }
   }
 

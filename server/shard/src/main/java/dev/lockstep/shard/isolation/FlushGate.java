@@ -1,5 +1,6 @@
 package dev.lockstep.shard.isolation;
 
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -17,12 +18,14 @@ final class FlushGate implements AutoCloseable {
 
   private final FlushProbe probe;
   private final @Nullable BulkCgroup cgroup;
+  private final BooleanSupplier suspension;
   private final Thread freezer;
   private volatile boolean stopped;
   private volatile boolean congested;
 
   /** Starts the gate. Without {@code cgroup} it only reports {@link #isCongested}. */
-  FlushGate(FlushProbe probe, @Nullable BulkCgroup cgroup) {
+  FlushGate(FlushProbe probe, @Nullable BulkCgroup cgroup, BooleanSupplier suspension) {
+    this.suspension = suspension;
     this.probe = probe;
     this.cgroup = cgroup;
     Thread.ofPlatform().daemon().name("flush probe").start(this::runProbes);
@@ -49,8 +52,11 @@ final class FlushGate implements AutoCloseable {
         long startNanos = probe.getStartNanos();
         long nowNanos = System.nanoTime();
         long usualNanos = probe.getUsualNanos();
+        long outstandingNanos = startNanos == 0 ? 0 : nowNanos - startNanos;
         setCongested(
-            policy.pollFrozen(nowNanos, startNanos == 0 ? 0 : nowNanos - startNanos, usualNanos));
+            suspension.getAsBoolean()
+                ? policy.pollSuspended(nowNanos)
+                : policy.pollFrozen(nowNanos, outstandingNanos, usualNanos));
         long nextStartNanos = Math.max(nowNanos, probe.getNextStartNanos());
         LockSupport.parkNanos(
             policy.computePollDelayNanos(

@@ -52,12 +52,22 @@ final class FreezePolicy {
       intervalStartNanos = nowNanos;
       frozenNanos = 0;
     }
+    return updateFrozen(nowNanos, outstandingNanos > computeThresholdNanos(usualNanos));
+  }
+
+  /** Replaces {@link #pollFrozen} while the work is suspended: it runs only to release its locks. */
+  boolean pollSuspended(long nowNanos) {
+    lastNanos = nowNanos;
+    return updateFrozen(nowNanos, true);
+  }
+
+  private boolean updateFrozen(long nowNanos, boolean requested) {
     if (!frozen) {
       freezeStartNanos = nowNanos;
     } else if (nowNanos - freezeStartNanos >= MAX_FREEZE.toNanos()) {
       thawEndNanos = nowNanos + MIN_THAW.toNanos();
     }
-    frozen = outstandingNanos > computeThresholdNanos(usualNanos) && nowNanos - thawEndNanos >= 0;
+    frozen = requested && nowNanos - thawEndNanos >= 0;
     return frozen;
   }
 

@@ -2,6 +2,8 @@ package dev.lockstep.shard.isolation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.Arrays;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +14,7 @@ import java.util.Optional;
  *
  * @param runnable whether it runs or waits for a processor
  */
-record ProcessSample(boolean runnable, long cpuMillis) {
+public record ProcessSample(boolean runnable, long cpuMillis) {
   /** USER_HZ is 100 on every architecture that Java supports. */
   private static final int MILLIS_PER_TICK = 10;
 
@@ -30,8 +32,16 @@ record ProcessSample(boolean runnable, long cpuMillis) {
     return Optional.of(new ProcessSample(fields[0].equals("R"), tickCount * MILLIS_PER_TICK));
   }
 
+  /** Returns the children of the single-threaded process {@code pid}. */
+  public static List<Integer> listChildPids(long pid) {
+    return Arrays.stream(readProcessFile(pid, "task/" + pid + "/children").split(" "))
+        .filter(word -> !word.isBlank())
+        .map(Integer::valueOf)
+        .toList();
+  }
+
   /** Returns the content of /proc/{@code pid}/{@code name}, or "" if the process has exited. */
-  static String readProcessFile(int pid, String name) {
+  public static String readProcessFile(long pid, String name) {
     try {
       return Files.readString(Path.of("/proc/" + pid, name), ISO_8859_1);
     } catch (IOException _) {

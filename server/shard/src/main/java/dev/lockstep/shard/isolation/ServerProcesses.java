@@ -7,7 +7,6 @@ import dev.lockstep.postgres.server.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -88,10 +87,7 @@ final class ServerProcesses {
 
   private Set<Integer> readChildPids() {
     return server.findPostmasterPid().stream()
-        .map(pid -> ProcessSample.readProcessFile(pid, "task/" + pid + "/children"))
-        .flatMap(text -> Arrays.stream(text.split(" ")))
-        .filter(word -> !word.isBlank())
-        .map(Integer::valueOf)
+        .flatMap(pid -> ProcessSample.listChildPids(pid).stream())
         .collect(Collectors.toSet());
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.replica;
 
+import dev.lockstep.shard.host.HostMonitor;
 import com.sun.management.OperatingSystemMXBean;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ReplicaMethods;
@@ -65,7 +66,8 @@ public final class HostedReplicas implements AutoCloseable {
       NodeContext context,
       MetadataClient metadata,
       PrimaryLifecycle lifecycle,
-      IntToDoubleFunction writeRates)
+      IntToDoubleFunction writeRates,
+      HostMonitor host)
       throws IOException {
     NodeConfig node = context.node();
     PostgresTuning tuning =
@@ -107,7 +109,7 @@ public final class HostedReplicas implements AutoCloseable {
     hosted.isolation.start();
     hosted.revocation.start();
     context.credentials().getRevocations().addListener(hosted.revocation::trigger);
-    context.rpcServer().register(ReplicaMethods.PROBE, hosted::handleProbe);
+    context.rpcServer().register(ReplicaMethods.PROBE, probe -> hosted.handleProbe(probe, host));
     context.rpcServer().register(ReplicaMethods.SET_DRAINED, hosted.drain::setDrained);
     context
         .rpcServer()
@@ -184,7 +186,7 @@ public final class HostedReplicas implements AutoCloseable {
     Parallel.forEach(List.copyOf(replicas.values()), ShardReplica::close);
   }
 
-  private ReplicaProbe.Response handleProbe(ReplicaProbe probe) {
+  private ReplicaProbe.Response handleProbe(ReplicaProbe probe, HostMonitor host) {
     drain.observeProbe(probe);
     return new ReplicaProbe.Response(
         replicas.values().stream().map(replica -> replica.handleProbe(probe)).toList(),
@@ -193,7 +195,8 @@ public final class HostedReplicas implements AutoCloseable {
         replicas.entrySet().stream()
             .filter(replica -> replica.getValue().isIdlePrimary())
             .map(Map.Entry::getKey)
-            .toList());
+            .toList(),
+        host.handleProbe(probe));
   }
 
   public ShardReplica getReplica(int shardId) {

@@ -288,8 +288,8 @@ final class PrimaryRole extends ReplicaRole {
     return promotionFailed;
   }
 
-  void requestResignation() {
-    switchover.handleRequest();
+  void requestResignation(boolean isUrgent) {
+    switchover.handleRequest(isUrgent);
   }
 
   Optional<StandbyRegistry> findStandbyRegistry() {

@@ -70,7 +70,7 @@ public final class ShardReplica implements AutoCloseable {
         if (probe.resigningShardIds().contains(placement.shardId())
             && role instanceof PrimaryRole primary
             && primary.placement.term() == placement.term()) {
-          primary.requestResignation();
+          primary.requestResignation(probe.slowness() != null && probe.slowness().handsOver());
         }
       }
     }

@@ -31,8 +31,15 @@ final class Switchover {
     this.standbyCount = standbyCount;
   }
 
-  /** Handles one request of the coordinator without blocking. */
-  void handleRequest() {
+  /**
+   * Handles one request of the coordinator without blocking.
+   *
+   * @param isUrgent skips the checkpoint, which could take minutes on a slow host
+   */
+  void handleRequest(boolean isUrgent) {
+    if (isUrgent) {
+      resultExpiryNanos = System.nanoTime() + MAX_RESULT_AGE.toNanos();
+    }
     if (!due && preparing.compareAndSet(false, true)) {
       Thread.startVirtualThread(isPrepared() ? this::confirmQuorum : this::prepareServers);
     }

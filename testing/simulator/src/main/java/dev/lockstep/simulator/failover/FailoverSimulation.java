@@ -2,6 +2,7 @@ package dev.lockstep.simulator.failover;
 
 import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
 
+import java.util.Set;
 import dev.lockstep.core.metadata.MetadataStateMachine;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.Query;
@@ -26,12 +27,16 @@ import org.jspecify.annotations.Nullable;
  * concurrency than the coordinator lease permits.
  */
 public final class FailoverSimulation {
-  private static final List<String> NODE_NAMES = List.of("a", "b", "c");
+  static final List<String> NODE_NAMES = List.of("a", "b", "c");
   private static final int FAULT_COUNT = 20;
   private static final long RECOVERY_TIMEOUT_MILLIS = 300_000;
 
   final Scheduler scheduler;
   final Network network;
+
+  /** For each gateway, the nodes that it does not reach. */
+  final List<Set<String>> unreachableNodesByGateway = new ArrayList<>();
+
   private final MetadataStateMachine metadata = new MetadataStateMachine();
   private final SimulatedNode metadataNode;
   private final List<SimulatedReplica> replicas = new ArrayList<>();
@@ -53,11 +58,17 @@ public final class FailoverSimulation {
 
   /** Runs one seed and throws on the first violation. */
   public static void run(Scheduler scheduler) {
+    FailoverSimulation simulation = startShard(scheduler);
+    simulation.injectFaults();
+    simulation.awaitRecovery();
+  }
+
+  /** Returns once the preferred primary serves. */
+  static FailoverSimulation startShard(Scheduler scheduler) {
     FailoverSimulation simulation = new FailoverSimulation(scheduler);
     simulation.startNodes();
     simulation.awaitRecovery();
-    simulation.injectFaults();
-    simulation.awaitRecovery();
+    return simulation;
   }
 
   SimulatedReplica getReplica(String name) {
@@ -142,7 +153,7 @@ public final class FailoverSimulation {
     }
   }
 
-  private void awaitRecovery() {
+  void awaitRecovery() {
     long startMillis = scheduler.getNowMillis();
     boolean recovered =
         scheduler.runUntil(
@@ -156,7 +167,7 @@ public final class FailoverSimulation {
     checkInvariant(recovered, "the shard did not recover", getPlacement());
   }
 
-  private ShardPlacement getPlacement() {
+  ShardPlacement getPlacement() {
     return metadata.query(new Query.GetTopology()).getShard(0);
   }
 }

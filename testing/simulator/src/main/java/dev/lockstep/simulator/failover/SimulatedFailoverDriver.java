@@ -1,5 +1,9 @@
 package dev.lockstep.simulator.failover;
 
+import dev.lockstep.core.failover.GatewayProbe;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import dev.lockstep.core.failover.FailoverPlanner;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.metadata.PlacementCommand;
@@ -29,6 +33,7 @@ final class SimulatedFailoverDriver extends SimulatedNode {
 
   private void runPlanner() {
     planner.planProbes(getMonotonicMillis()).forEach(this::sendProbe);
+    probeGateways();
     if (metadataCallPending) {
       return;
     }
@@ -47,6 +52,17 @@ final class SimulatedFailoverDriver extends SimulatedNode {
           metadataCallPending = false;
           result.ifPresent(placement -> planner.updateTopology(new Topology(List.of(placement))));
         });
+  }
+
+  /** A gateway reports the nodes of the probe, and those that it does not reach. */
+  private void probeGateways() {
+    List<Set<String>> gateways = simulation.unreachableNodesByGateway;
+    for (int index = 0; index < gateways.size(); index++) {
+      Map<String, Boolean> reachability = new HashMap<>();
+      planner.buildGatewayProbe().nodeNames().forEach(name -> reachability.put(name, true));
+      gateways.get(index).forEach(name -> reachability.put(name, false));
+      planner.recordGatewayResponse("gateway-" + index, gateways.size(), new GatewayProbe.Response(reachability), getMonotonicMillis());
+    }
   }
 
   private void sendProbe(FailoverPlanner.ProbeTask task) {

@@ -33,6 +33,9 @@ final class SimulatedReplica extends SimulatedNode {
   /** Whether the disk matches its fingerprint, which survives a crash of the process only. */
   boolean diskVerified;
 
+  /** Null unless the simulation models the load of hosts. */
+  @Nullable SimulatedHost host;
+
   private @Nullable ShardPlacement placement;
   private ReplicaState state = ReplicaState.STARTING;
   private boolean caughtUp;
@@ -89,7 +92,9 @@ final class SimulatedReplica extends SimulatedNode {
                 0,
                 0,
                 null,
-                new ReplicaStatus.Disk(0, diskVerified))));
+                new ReplicaStatus.Disk(0, diskVerified))),
+        false, false, List.of(),
+        host == null ? null : host.handleProbe(probe, state == ReplicaState.PRIMARY, getMonotonicMillis()));
   }
 
   private void readPlacement() {

@@ -28,6 +28,8 @@ public final class WriteLatencyMonitor {
   /** A percentile of fewer samples is noise. */
   private static final int MIN_SAMPLE_COUNT = 20;
 
+  private static final Duration MEDIAN_WINDOW = Duration.ofMillis(500);
+
   private record Slot(long number, AtomicIntegerArray counts) {}
 
   private final AtomicReferenceArray<@Nullable Slot> slots = new AtomicReferenceArray<>(SLOT_COUNT);
@@ -90,8 +92,7 @@ public final class WriteLatencyMonitor {
     totalCounts.incrementAndGet(bucket);
   }
 
-  /** Returns the writes per second by latency in microseconds; empty with too few samples. */
-  private NavigableMap<Long, Double> getRates(Duration window) {
+  private long[] sumCounts(Duration window) {
     long newest = getCurrentSlotNumber();
     long oldest = newest - Math.min(SLOT_COUNT - 1, window.toNanos() / SLOT_NANOS);
     long[] counts = new long[BUCKET_COUNT];
@@ -103,6 +104,12 @@ public final class WriteLatencyMonitor {
         }
       }
     }
+    return counts;
+  }
+
+  /** Returns the writes per second by latency in microseconds; empty with too few samples. */
+  private NavigableMap<Long, Double> getRates(Duration window) {
+    long[] counts = sumCounts(window);
     NavigableMap<Long, Double> rates = new TreeMap<>();
     if (Arrays.stream(counts).sum() >= MIN_SAMPLE_COUNT) {
       for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
@@ -127,6 +134,17 @@ public final class WriteLatencyMonitor {
         .filter(rates -> !rates.isEmpty())
         .min(Comparator.comparingLong(LatencyBudget::computeP99Micros))
         .orElseGet(TreeMap::new);
+  }
+
+  /** Returns the median latency of the last half second's writes, or 0 without any. */
+  public long getRecentMedianMillis() {
+    long[] counts = sumCounts(MEDIAN_WINDOW);
+    long remainingCount = Math.ceilDiv(Arrays.stream(counts).sum(), 2);
+    int bucket = 0;
+    while (remainingCount > counts[bucket]) {
+      remainingCount -= counts[bucket++];
+    }
+    return (long) getLowerBoundMicros(bucket) / 1000;
   }
 
   private static long getCurrentSlotNumber() {
