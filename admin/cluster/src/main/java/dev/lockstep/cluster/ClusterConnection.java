@@ -166,7 +166,7 @@ public record ClusterConnection(
   }
 
   /** Adds the shards that other operators have added, and their nodes, to the cluster file. */
-  void updateMembership() throws IOException {
+  public void updateMembership() throws IOException {
     MembershipFollower.adoptNewestMembership(rpcClient, PROBE_TIMEOUT);
     ClusterConfig.updateFile(directory, stored -> stored.withMembership(config().membership()));
   }

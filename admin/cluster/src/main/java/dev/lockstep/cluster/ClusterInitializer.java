@@ -36,6 +36,7 @@ public final class ClusterInitializer {
       throw new IllegalArgumentException(clusterFile + " already exists");
     }
     ClusterConfig config = layout.createConfig(fleet != null);
+    ZoneRules.checkNewCluster(config);
     Path credentials = Files.createDirectories(directory.resolve(Credentials.DIRECTORY_NAME));
     Files.setPosixFilePermissions(credentials, PosixFilePermissions.fromString("rwx------"));
     try {

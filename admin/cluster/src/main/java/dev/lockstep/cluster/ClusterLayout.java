@@ -1,5 +1,7 @@
 package dev.lockstep.cluster;
 
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
@@ -14,7 +16,8 @@ import java.util.stream.IntStream;
 /**
  * The shape of a new cluster. Each entry of a metadata, coordinator or gateway host list is one
  * node; shard nodes are assigned to {@code shardHosts} in rotation. The replicas of a shard are on
- * different hosts, unless {@code shardHosts} names a single host.
+ * different hosts, unless {@code shardHosts} names a single host. An entry is a {@link ZonedHost};
+ * with zones, the replicas are in different ones.
  *
  * @param basePort the first port on each host
  */
@@ -42,17 +45,24 @@ public record ClusterLayout(
     if (replicaCount != 1 && replicaCount != MAX_REPLICA_COUNT) {
       throw new IllegalArgumentException("the replica count must be 1 or 3, not " + replicaCount);
     }
-    if (countDistinct(shardHosts) > 1) {
+    List<ZonedHost> known =
+        ZonedHost.parseAll(Stream.of(shardHosts, metadataHosts, coordinatorHosts, gatewayHosts).flatMap(List::stream).toList());
+    shardHosts = resolveZones(shardHosts, known);
+    metadataHosts = resolveZones(metadataHosts, known);
+    coordinatorHosts = resolveZones(coordinatorHosts, known);
+    gatewayHosts = resolveZones(gatewayHosts, known);
+    ZonedHost.checkZonesComplete(ZonedHost.parseAll(shardHosts));
+    if (countDomains(shardHosts) > 1 || hasZones(shardHosts)) {
       checkHostCount(shardHosts, replicaCount);
     }
   }
 
-  /** Throws unless each of the {@code replicaCount} replicas of a shard can have its own host. */
+  /** Throws unless each of the {@code replicaCount} replicas of a shard can have its own host and zone. */
   public static void checkHostCount(List<String> hosts, int replicaCount) {
-    if (countDistinct(hosts) < replicaCount) {
+    if (countDomains(hosts) < replicaCount) {
       throw new IllegalArgumentException(
-          "the %d replicas of a shard require %d different hosts, but --hosts is %s"
-              .formatted(replicaCount, replicaCount, String.join(",", hosts)));
+          "the %d replicas of a shard require %d different %s, but --hosts is %s"
+              .formatted(replicaCount, replicaCount, hasZones(hosts) ? "zones" : "hosts", String.join(",", hosts)));
     }
   }
 
@@ -74,20 +84,33 @@ public record ClusterLayout(
         shardCount, replicaCount, shardHosts, metadataHosts, coordinatorHosts, gatewayHosts, port);
   }
 
+  /** Divides the nodes of a local layout among {@code zoneCount} zones. */
+  public ClusterLayout withLocalZones(int zoneCount) {
+    if (zoneCount < MAX_REPLICA_COUNT || zoneCount > MAX_SHARD_COUNT) {
+      throw new IllegalArgumentException(
+          "the zone count must be from %d to %d, not %d".formatted(MAX_REPLICA_COUNT, MAX_SHARD_COUNT, zoneCount));
+    }
+    IntFunction<List<String>> rotate =
+        count -> IntStream.range(0, count).mapToObj(index -> LOOPBACK + "@zone-" + index % zoneCount).toList();
+    return new ClusterLayout(shardCount, replicaCount, rotate.apply(zoneCount), rotate.apply(metadataHosts.size()),
+        rotate.apply(coordinatorHosts.size()), rotate.apply(gatewayHosts.size()), basePort);
+  }
+
   public ClusterLayout withShardHosts(List<String> hosts) {
     return new ClusterLayout(
         shardCount, replicaCount, hosts, metadataHosts, coordinatorHosts, gatewayHosts, basePort);
   }
 
   /** Returns the host of each shard node. A repeated host receives more nodes, if it can. */
-  public List<String> listShardNodeHosts() {
-    List<String> rotation = new ArrayList<>(shardHosts);
-    List<String> hosts = new ArrayList<>();
+  public List<ZonedHost> listShardNodeHosts() {
+    List<ZonedHost> rotation = new ArrayList<>(ZonedHost.interleaveZones(ZonedHost.parseAll(shardHosts)));
+    List<ZonedHost> hosts = new ArrayList<>();
     while (hosts.size() < getShardNodeCount()) {
-      List<String> ringHosts = hosts.subList(getFirstIndexOfRing(hosts.size()), hosts.size());
-      String host =
+      List<String> ringDomains =
+          hosts.stream().skip(getFirstIndexOfRing(hosts.size())).map(ZonedHost::getFailureDomain).toList();
+      ZonedHost host =
           rotation.stream()
-              .filter(candidate -> !ringHosts.contains(candidate))
+              .filter(candidate -> !ringDomains.contains(candidate.getFailureDomain()))
               .findFirst()
               .orElse(rotation.getFirst());
       rotation.remove(host);
@@ -120,10 +143,10 @@ public record ClusterLayout(
 
   ClusterConfig createConfig(boolean externalShards) {
     List<NodeConfig> nodes = new ArrayList<>();
-    gatewayHosts.forEach(host -> addNode(nodes, NodeRole.GATEWAY, host, List.of()));
-    metadataHosts.forEach(host -> addNode(nodes, NodeRole.METADATA, host, List.of()));
-    coordinatorHosts.forEach(host -> addNode(nodes, NodeRole.COORDINATOR, host, List.of()));
-    List<String> hosts = listShardNodeHosts();
+    ZonedHost.parseAll(gatewayHosts).forEach(host -> addNode(nodes, NodeRole.GATEWAY, host, List.of()));
+    ZonedHost.parseAll(metadataHosts).forEach(host -> addNode(nodes, NodeRole.METADATA, host, List.of()));
+    ZonedHost.parseAll(coordinatorHosts).forEach(host -> addNode(nodes, NodeRole.COORDINATOR, host, List.of()));
+    List<ZonedHost> hosts = listShardNodeHosts();
     for (int index = 0; index < hosts.size(); index++) {
       addNode(nodes, NodeRole.SHARD, hosts.get(index), getHostedShardIds(index));
     }
@@ -137,12 +160,12 @@ public record ClusterLayout(
   }
 
   /**
-   * Any two nodes of a ring share a shard. If the hosts are too few for a last ring that absorbs
+   * Any two nodes of a ring share a shard. If the hosts or zones are too few for a last ring that absorbs
    * the remainder, additional nodes complete another ring.
    */
   private int getShardNodeCount() {
-    long hostCount = countDistinct(shardHosts);
-    return hostCount == 1 || hostCount >= replicaCount + shardCount % replicaCount
+    long domainCount = countDomains(shardHosts);
+    return domainCount == 1 || domainCount >= replicaCount + shardCount % replicaCount
         ? Math.max(shardCount, replicaCount)
         : Math.ceilDiv(shardCount, replicaCount) * replicaCount;
   }
@@ -164,9 +187,9 @@ public record ClusterLayout(
         .toList();
   }
 
-  private void addNode(List<NodeConfig> nodes, NodeRole role, String host, List<Integer> shardIds) {
+  private void addNode(List<NodeConfig> nodes, NodeRole role, ZonedHost host, List<Integer> shardIds) {
     long roleIndex = nodes.stream().filter(node -> node.role() == role).count();
-    int hostIndex = (int) nodes.stream().filter(node -> node.host().equals(host)).count();
+    int hostIndex = (int) nodes.stream().filter(node -> node.host().equals(host.host())).count();
     int port = basePort + hostIndex * NodeConfig.PORT_COUNT;
 
     String name = role.name().toLowerCase(Locale.ROOT) + "-" + roleIndex;
@@ -174,15 +197,25 @@ public record ClusterLayout(
   }
 
   public static NodeConfig createNode(
-      String name, NodeRole role, String host, int port, List<Integer> shardIds) {
+      String name, NodeRole role, ZonedHost location, int port, List<Integer> shardIds) {
+    String host = location.host();
     checkRange("the first port on " + host, port, MAX_PORT);
     checkRange("the last port on " + host, port + NodeConfig.PORT_COUNT - 1, MAX_PORT);
     String listenAddress = host.equals(LOOPBACK) ? LOOPBACK : "0.0.0.0";
-    return new NodeConfig(name, role, host, listenAddress, port, shardIds);
+    return new NodeConfig(name, role, host, listenAddress, port, shardIds, location.zone());
   }
 
-  private static long countDistinct(List<String> hosts) {
-    return hosts.stream().distinct().count();
+  /** Completes each of {@code hosts} with the zone that {@code known} has for it. */
+  public static List<String> resolveZones(List<String> hosts, List<ZonedHost> known) {
+    return hosts.stream().map(host -> ZonedHost.parse(host).resolveZone(known).toString()).toList();
+  }
+
+  private static boolean hasZones(List<String> hosts) {
+    return ZonedHost.parse(hosts.getFirst()).zone() != null;
+  }
+
+  private static long countDomains(List<String> hosts) {
+    return hosts.stream().map(ZonedHost::parse).map(ZonedHost::getFailureDomain).distinct().count();
   }
 
   private static List<String> repeatLoopback(int count) {

@@ -41,11 +41,13 @@ public record ClusterStatus(
     List<String> readerGateways,
     List<String> dashboards,
     List<Node> nodes,
-    List<Shard> shards) {
+    List<Shard> shards,
+    List<String> zoneViolations) {
   /** A node; one that is paused has a {@code pid} but is not {@code up}. */
   public record Node(
       String name,
       String role,
+      @Nullable String zone,
       boolean up,
       boolean leader,
       @Nullable Long pid,
@@ -93,7 +95,8 @@ public record ClusterStatus(
         formatUrls(connection.getGatewayEndpoints(ClientLogin.READER), includePasswords),
         connection.getDashboardUrls(),
         nodes,
-        readShards(connection, nodes, placements, includePasswords));
+        readShards(connection, nodes, placements, includePasswords),
+        ZoneRules.listViolations(connection.config()));
   }
 
   /** Returns the shards that wait for {@code cluster accept-data-loss}. */
@@ -115,6 +118,7 @@ public record ClusterStatus(
     return new Node(
         node.name(),
         node.role().name().toLowerCase(Locale.ROOT),
+        node.zone(),
         health.isPresent(),
         health.filter(NodeHealth::leader).isPresent(),
         health

@@ -39,10 +39,12 @@ public record HostReplacement(ClusterConnection connection) {
    *
    * @param nodeNames the nodes to move, or empty for all nodes of {@code oldHost}
    * @param basePort the first port on {@code newHost}, or null to keep the ports
+   * @param ignoresZones permits a move after which the loss of a zone causes an outage
    */
   public Report replaceHost(
-      String oldHost, String newHost, List<String> nodeNames, @Nullable Integer basePort)
+      String oldHost, ZonedHost target, List<String> nodeNames, @Nullable Integer basePort, boolean ignoresZones)
       throws IOException, InterruptedException, GeneralSecurityException {
+    String newHost = target.host();
     connection.updateMembership();
     ClusterConfig config = connection.config();
     nodeNames.forEach(config::getNode);
@@ -50,7 +52,10 @@ public record HostReplacement(ClusterConnection connection) {
     if (moved.isEmpty()) {
       moved = selectNodes(newHost, nodeNames);
     } else {
-      moved = assignAddresses(moved, newHost, basePort);
+      moved = assignAddresses(moved, target, basePort);
+      if (!ignoresZones) {
+        checkZones(new NodeRelocation(moved).applyToCluster(config));
+      }
       var authority =
           new CertificateAuthority(connection.directory().resolve(Credentials.DIRECTORY_NAME));
       for (NodeConfig node : moved) {
@@ -76,8 +81,9 @@ public record HostReplacement(ClusterConnection connection) {
   }
 
   private List<NodeConfig> assignAddresses(
-      List<NodeConfig> nodes, String host, @Nullable Integer basePort)
+      List<NodeConfig> nodes, ZonedHost target, @Nullable Integer basePort)
       throws IOException, InterruptedException {
+    String host = target.host();
     List<NodeConfig> running = selectRunning(nodes);
     if (!running.isEmpty()) {
       throw new IllegalArgumentException(
@@ -94,9 +100,31 @@ public record HostReplacement(ClusterConnection connection) {
                   .formatted(port, host, other.name()));
         }
       }
-      moved.add(ClusterLayout.createNode(node.name(), node.role(), host, port, node.shardIds()));
+      moved.add(ClusterLayout.createNode(node.name(), node.role(), locateNode(node, target), port, node.shardIds()));
     }
     return moved;
+  }
+
+  /** A node that stays on its host keeps its zone, unless {@code target} names one. */
+  private ZonedHost locateNode(NodeConfig node, ZonedHost target) {
+    if (target.zone() == null && node.host().equals(target.host())) {
+      return ZonedHost.ofNode(node);
+    }
+    ZonedHost location = target.resolveZone(connection.config().nodes().stream().map(ZonedHost::ofNode).toList());
+    if (node.zone() != null) {
+      ZonedHost.checkZonesComplete(List.of(ZonedHost.ofNode(node), location));
+    }
+    return location;
+  }
+
+  private void checkZones(ClusterConfig updated) {
+    List<String> existing = ZoneRules.listOutages(connection.config());
+    List<String> outages = new ArrayList<>(ZoneRules.listOutages(updated));
+    // A move that only reduces an existing violation changes its text.
+    if (outages.size() > existing.size()) {
+      outages.removeAll(existing);
+      throw new IllegalArgumentException(outages.getFirst() + "; choose another zone, or pass --ignore-zones");
+    }
   }
 
   private List<NodeConfig> selectRunning(List<NodeConfig> nodes)

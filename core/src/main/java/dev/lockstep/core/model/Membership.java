@@ -1,5 +1,7 @@
 package dev.lockstep.core.model;
 
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.core.OptionalField;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,8 @@ public record Membership(
 
   /** A shard node at its first address, with the properties of its entry in the cluster file. */
   public record AddedNode(
-      String name, String host, String listenAddress, int basePort, List<Integer> shardIds) {}
+      String name, String host, String listenAddress, int basePort, List<Integer> shardIds,
+      @OptionalField @Nullable String zone) {}
 
   public ShardState getState(int shardId) {
     return states.getOrDefault(shardId, ShardState.ACTIVE);

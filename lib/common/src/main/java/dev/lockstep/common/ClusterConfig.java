@@ -97,7 +97,7 @@ public record ClusterConfig(
               node.host(),
               node.listenAddress(),
               node.basePort(),
-              node.shardIds()));
+              node.shardIds(), node.zone()));
     }
     byName
         .values()
@@ -110,6 +110,10 @@ public record ClusterConfig(
         List.copyOf(byName.values()),
         externalShards,
         newer);
+  }
+
+  public ClusterConfig mapNodes(UnaryOperator<NodeConfig> update) {
+    return new ClusterConfig(formatVersion, clusterId, shardCount, nodes.stream().map(update).toList(), externalShards, membership);
   }
 
   /** Returns the shards that have every table and take part in changes. */

@@ -1,5 +1,7 @@
 package dev.lockstep.common;
 
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.ShardState;
 import java.net.InetSocketAddress;
@@ -11,6 +13,7 @@ import java.util.List;
  * @param host the name or address at which other nodes reach this one
  * @param listenAddress the local address to which its ports bind
  * @param shardIds the shards of which a shard node hosts a replica, the preferred primary first
+ * @param zone the hosts of one zone can fail together
  */
 public record NodeConfig(
     String name,
@@ -18,8 +21,13 @@ public record NodeConfig(
     String host,
     String listenAddress,
     int basePort,
-    List<Integer> shardIds) {
+    List<Integer> shardIds,
+    @OptionalField @Nullable String zone) {
   public static final int PORT_COUNT = 6;
+
+  public NodeConfig withZone(@Nullable String newZone) {
+    return new NodeConfig(name, role, host, listenAddress, basePort, shardIds, newZone);
+  }
 
   /** A removed shard stays in {@link #shardIds}, because its index determines the ports. */
   public List<Integer> listRunningShardIds(Membership membership) {

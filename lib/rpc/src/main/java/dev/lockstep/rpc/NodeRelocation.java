@@ -41,15 +41,9 @@ public record NodeRelocation(List<NodeConfig> nodes) {
     ClusterConfig.updateFile(clusterPath, this::applyToCluster);
   }
 
-  ClusterConfig applyToCluster(ClusterConfig cluster) {
+  public ClusterConfig applyToCluster(ClusterConfig cluster) {
     Map<String, NodeConfig> byName =
         nodes.stream().collect(Collectors.toMap(NodeConfig::name, node -> node));
-    return new ClusterConfig(
-        cluster.formatVersion(),
-        cluster.clusterId(),
-        cluster.shardCount(),
-        cluster.nodes().stream().map(node -> byName.getOrDefault(node.name(), node)).toList(),
-        cluster.externalShards(),
-        cluster.membership());
+    return cluster.mapNodes(node -> byName.getOrDefault(node.name(), node));
   }
 }

@@ -35,7 +35,7 @@ final class AddShardsCommand implements Callable<Integer> {
   @Option(
       names = "--hosts",
       split = ",",
-      paramLabel = "HOST",
+      paramLabel = "HOST[@ZONE]",
       description = "The hosts of the new nodes; the present shard hosts by default.")
   List<String> hosts = List.of();
 

@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
       ClusterStatusCommand.class,
       AcceptDataLossCommand.class,
       ReplaceHostCommand.class,
+      SetZonesCommand.class,
       AddShardsCommand.class,
       RemoveShardsCommand.class,
       RebalanceCommand.class

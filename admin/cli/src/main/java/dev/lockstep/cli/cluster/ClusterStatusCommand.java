@@ -39,10 +39,11 @@ final class ClusterStatusCommand implements Callable<Integer> {
     status.dashboards().forEach(url -> System.out.println("dashboard       " + url));
     for (ClusterStatus.Node node : status.nodes()) {
       System.out.printf(
-          "%-15s %s%s%s%s%s%n",
+          "%-15s %s%s%s%s%s%s%n",
           node.name(),
           node.up() ? "up, pid " + node.pid() : "down",
           node.up() ? ", version " + Objects.toString(node.version(), "unknown") : "",
+          node.zone() == null ? "" : ", zone " + node.zone(),
           node.leader() ? ", leader" : "",
           node.drained() ? ", drained" : "",
           node.problem() == null ? "" : ", " + node.problem());
@@ -72,6 +73,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
             shard.id());
       }
     }
+    status.zoneViolations().forEach(violation -> System.out.println("zones           " + violation));
   }
 
   private static void printUnhealthyReplica(ClusterStatus.Replica replica, long term) {

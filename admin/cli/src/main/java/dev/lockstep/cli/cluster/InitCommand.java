@@ -1,5 +1,7 @@
 package dev.lockstep.cli.cluster;
 
+import dev.lockstep.cluster.ZoneRules;
+import dev.lockstep.cluster.ZonedHost;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cluster.ClusterInitializer;
 import dev.lockstep.cluster.ClusterLayout;
@@ -10,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,8 +26,8 @@ final class InitCommand implements Callable<Integer> {
       names = "--hosts",
       required = true,
       split = ",",
-      paramLabel = "HOST",
-      description = "The shard hosts; one shard each unless --shards is given.")
+      paramLabel = "HOST[@ZONE]",
+      description = "The shard hosts; one shard each unless --shards is given. With zones, the cluster survives the loss of any one.")
   List<String> hosts = List.of();
 
   @Option(
@@ -75,7 +76,9 @@ final class InitCommand implements Callable<Integer> {
             selectHosts(gatewayHosts, 2),
             basePort),
         fleet);
-    for (NodeConfig node : ClusterConfig.readFile(cluster.getPath()).nodes()) {
+    ClusterConfig config = ClusterConfig.readFile(cluster.getPath());
+    ZoneRules.listViolations(config).forEach(System.err::println);
+    for (NodeConfig node : config.nodes()) {
       System.out.println(node.host() + "\t" + node.name());
     }
     return 0;
@@ -84,8 +87,8 @@ final class InitCommand implements Callable<Integer> {
   private List<String> selectHosts(@Nullable List<String> explicitHosts, int defaultCount) {
     return explicitHosts != null
         ? explicitHosts
-        : IntStream.range(0, defaultCount)
-            .mapToObj(index -> hosts.get(index * hosts.size() / defaultCount))
+        : ZonedHost.selectSpread(ZonedHost.parseAll(hosts), defaultCount).stream()
+            .map(ZonedHost::toString)
             .toList();
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.cli.cluster;
 
+import dev.lockstep.rpc.ZoneAssignment;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.client.MembershipFollower;
 import dev.lockstep.cluster.LocalNode;
@@ -52,6 +53,7 @@ public final class NodeCommand {
     context.registerCredentialHandlers();
     AutoCloseable role = startRole(context);
     NodeRelocation.registerHandler(context, cluster.getPath(), role);
+    ZoneAssignment.registerHandler(context, cluster.getPath());
     List<AutoCloseable> started = new ArrayList<>(List.of(role, context));
     started.addFirst(new MembershipFollower(context, cluster.getPath(), role));
     MonitoringServer.setHttpLimits();

@@ -29,6 +29,9 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--gateways", paramLabel = "N", description = "Gateways.")
   int gatewayCount = 2;
 
+  @Option(names = "--zones", paramLabel = "N", description = "Divides the nodes among N zones, at least 3.")
+  @Nullable Integer zoneCount;
+
   @Option(
       names = "--base-port",
       paramLabel = "P",
@@ -46,6 +49,9 @@ final class UpCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "--shards is " + shape.shardCount + ", but the existing cluster has " + shardCount);
       }
+      if (zoneCount != null && connection.config().nodes().stream().allMatch(node -> node.zone() == null)) {
+        throw new IllegalArgumentException("the existing cluster has no zones; see cluster set-zones");
+      }
       new LocalCluster(connection).start(System.err::println);
       connection.getOperatorEndpoints().forEach(System.out::println);
     }
@@ -59,6 +65,9 @@ final class UpCommand implements Callable<Integer> {
     ClusterLayout layout =
         ClusterLayout.ofLocalNodes(
             shape.shardCount, shape.replicaCount, metadataCount, coordinatorCount, gatewayCount);
+    if (zoneCount != null) {
+      layout = layout.withLocalZones(zoneCount);
+    }
     if (basePort != null) {
       ClusterLayout requested = layout.withBasePort(basePort);
       // The cluster file fixes the ports, so a conflict must be found before it is written.

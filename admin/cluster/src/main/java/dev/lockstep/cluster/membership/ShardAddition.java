@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.membership;
 
+import dev.lockstep.cluster.ZonedHost;
 import dev.lockstep.cluster.CertificateAuthority;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterInitializer;
@@ -61,16 +62,21 @@ public final class ShardAddition {
           "the count must be from 1 to %d, not %d"
               .formatted(ClusterLayout.MAX_SHARD_COUNT - config.shardCount(), count));
     }
-    List<String> presentHosts =
-        config.getNodes(NodeRole.SHARD).stream().map(NodeConfig::host).distinct().toList();
-    List<String> shardHosts = hosts.isEmpty() ? presentHosts : hosts;
+    List<ZonedHost> presentHosts =
+        config.getNodes(NodeRole.SHARD).stream().map(ZonedHost::ofNode).distinct().toList();
+    List<String> shardHosts =
+        hosts.isEmpty()
+            ? presentHosts.stream().map(ZonedHost::toString).toList()
+            : ClusterLayout.resolveZones(hosts, config.nodes().stream().map(ZonedHost::ofNode).toList());
+    ZonedHost.checkZonesComplete(
+        Stream.concat(presentHosts.stream().filter(host -> host.zone() != null), shardHosts.stream().map(ZonedHost::parse)).toList());
     int replicaCount = config.getReplicas(0).size();
     if (presentHosts.size() > 1) {
       ClusterLayout.checkHostCount(shardHosts, replicaCount);
     }
     ClusterLayout layout =
         ClusterLayout.ofLocalNodes(count, replicaCount, 1, 1, 1).withShardHosts(shardHosts);
-    List<String> nodeHosts = layout.listShardNodeHosts();
+    List<ZonedHost> nodeHosts = layout.listShardNodeHosts();
     Path credentials = cluster.directory().resolve(Credentials.DIRECTORY_NAME);
     List<NodeConfig> nodes = new ArrayList<>();
     int nameIndex = 0;
@@ -79,13 +85,13 @@ public final class ShardAddition {
       while (isNameUsed("shard-" + nameIndex, credentials)) {
         nameIndex++;
       }
-      String host = nodeHosts.get(nodes.size());
+      ZonedHost host = nodeHosts.get(nodes.size());
       nodes.add(
           ClusterLayout.createNode(
               "shard-" + nameIndex++,
               NodeRole.SHARD,
               host,
-              selectPort(host, basePort, nodes),
+              selectPort(host.host(), basePort, nodes),
               shardIds));
     }
     for (NodeConfig node : nodes) {
@@ -110,7 +116,7 @@ public final class ShardAddition {
                             node.host(),
                             node.listenAddress(),
                             node.basePort(),
-                            node.shardIds()))
+                            node.shardIds(), node.zone()))
                 .toList()));
   }
 
