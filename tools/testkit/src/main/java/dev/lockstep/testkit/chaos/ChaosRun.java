@@ -85,15 +85,20 @@ public final class ChaosRun {
             Collections.nCopies(2, host),
             ClusterLayout.DEFAULT_BASE_PORT);
     try (TemporaryCluster temporary = new TemporaryCluster(layout);
-        ProxyNetwork network = new ProxyNetwork(temporary.getCluster().connection())) {
+        ProxyNetwork network = new ProxyNetwork(temporary.getCluster().connection());
+        ResourceFaults resources = new ResourceFaults(temporary.getCluster())) {
       LocalCluster cluster = temporary.getCluster();
       Path directory = cluster.connection().directory();
       Files.createSymbolicLink(
           directory.resolve("logs"), Files.createDirectories(logDirectory.toAbsolutePath()));
       log.accept("starting " + settings.shardCount() + " shards in " + directory);
+      FaultInjector injector = new FaultInjector(cluster, network, resources);
+      if (settings.limitsResources()) {
+        resources.enableFaults(injector.listNodes(NodeRole.SHARD).subList(0, REPLICA_COUNT), log);
+      }
       cluster.start();
       History history =
-          new ChaosRun(settings, new FaultInjector(cluster, network), log).runPhases();
+          new ChaosRun(settings, injector, log).runPhases();
       copyPostgresLogs(cluster, logDirectory);
       return history;
     }

@@ -8,6 +8,7 @@ import java.time.Duration;
  * @param seed selects the operations, changes and faults; their interleaving is not reproducible
  * @param duration faults continue until it has passed and {@code minChangeCount} changes have ended
  * @param outageInterval the time between two changes that lose a shard until they end
+ * @param limitsResources whether processors are starved, and disks slowed and filled
  */
 public record ChaosSettings(
     long seed,
@@ -15,7 +16,8 @@ public record ChaosSettings(
     Duration outageInterval,
     int minChangeCount,
     int shardCount,
-    int partitionCount) {
+    int partitionCount,
+    boolean limitsResources) {
   private static final int MAX_PARTITION_COUNT = 10_000;
 
   public ChaosSettings {

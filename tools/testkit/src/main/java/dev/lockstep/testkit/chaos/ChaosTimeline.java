@@ -23,6 +23,7 @@ public record ChaosTimeline(History history) {
     PAUSE("#e69f00"),
     ISOLATE("#cc79a7"),
     DISK("#000000"),
+    STARVE("#56b4e9"),
     COMMITTED("#009e73"),
     ABORTED("#999999"),
     VOTING("#0072b2");

@@ -1,10 +1,11 @@
 package dev.lockstep.testkit.chaos;
 
+import static dev.lockstep.testkit.chaos.SystemCommands.runCommand;
+
 import dev.lockstep.cluster.LocalCluster;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
-import dev.lockstep.testkit.CommandOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Applies a fault for a period and then undoes it. Thread-safe for disjoint nodes. */
-record FaultInjector(LocalCluster cluster, ProxyNetwork network) {
+record FaultInjector(LocalCluster cluster, ProxyNetwork network, ResourceFaults resources) {
   void injectFault(FaultKind kind, List<LocalNode> nodes, FaultPeriod period)
       throws IOException, InterruptedException {
     switch (kind) {
@@ -30,7 +31,8 @@ record FaultInjector(LocalCluster cluster, ProxyNetwork network) {
         side.add(listNodes(NodeRole.GATEWAY).getLast());
         network.applyPartition(new NetworkPartition(side, List.of()), period);
       }
-      case WIPE_DISK -> restartNodes(nodes, period, FaultInjector::wipeDisk);
+      case STARVE_PROCESSORS, SLOW_DISK, FILL_DISK -> resources.injectFault(kind, nodes, period);
+      case WIPE_DISK -> restartNodes(nodes, period, this::wipeDisk);
       case ROLL_BACK_DISK -> rollBackDisks(nodes, period);
       case KILL_AGENT ->
           restartNodes(
@@ -79,15 +81,9 @@ record FaultInjector(LocalCluster cluster, ProxyNetwork network) {
     return node.getDataDirectory().resolveSibling(node.config().name() + ".backup");
   }
 
-  private static void wipeDisk(LocalNode node) throws IOException, InterruptedException {
+  private void wipeDisk(LocalNode node) throws IOException, InterruptedException {
     node.kill();
+    resources.discardVolume(node);
     runCommand("rm", "-rf", node.getDataDirectory().toString());
-  }
-
-  private static void runCommand(String... command) throws IOException, InterruptedException {
-    CommandOutput output = CommandOutput.runProcess(new ProcessBuilder(command));
-    if (output.exitCode() != 0) {
-      throw new IOException(List.of(command) + " failed: " + output.stderr());
-    }
   }
 }

@@ -19,18 +19,29 @@ enum FaultKind {
   /** The JVM dies and its PostgreSQL servers keep running. */
   KILL_AGENT,
   /** The postmasters die and their agent keeps running. */
-  KILL_POSTGRES;
+  KILL_POSTGRES,
+  /** Each node receives 0.2 processors. */
+  STARVE_PROCESSORS,
+  /** Each node may write 15 MiB and 20 times per second. */
+  SLOW_DISK,
+  /** The nodes' disks have no free space. */
+  FILL_DISK;
 
-  boolean destroysData() {
-    return this == WIPE_DISK || this == ROLL_BACK_DISK;
+  boolean limitsResource() {
+    return this == STARVE_PROCESSORS || this == SLOW_DISK || this == FILL_DISK;
+  }
+
+  /** A node that moves to a volume of its own has an unverified disk too. */
+  boolean replacesDisk() {
+    return this == WIPE_DISK || this == ROLL_BACK_DISK || this == SLOW_DISK || this == FILL_DISK;
   }
 
   boolean appliesTo(NodeRole role) {
     return switch (this) {
-      case KILL, PAUSE, ISOLATE -> true;
+      case KILL, PAUSE, ISOLATE, STARVE_PROCESSORS -> true;
       case ISOLATE_EXCEPT_GATEWAYS, ISOLATE_WITH_ONE_GATEWAY, WIPE_DISK, ROLL_BACK_DISK ->
           role == NodeRole.METADATA || role == NodeRole.SHARD;
-      case KILL_AGENT, KILL_POSTGRES -> role == NodeRole.SHARD;
+      case KILL_AGENT, KILL_POSTGRES, SLOW_DISK, FILL_DISK -> role == NodeRole.SHARD;
     };
   }
 }

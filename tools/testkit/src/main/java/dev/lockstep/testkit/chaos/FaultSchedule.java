@@ -41,6 +41,9 @@ record FaultSchedule(
   private static final int MAX_FAULT_MILLIS = 8_000;
   private static final int FAULTS_PER_LONG_FAULT = 15;
 
+  /** Lets the handover from a slow host fall within its fault. */
+  private static final Duration HANDOVER_DURATION = Duration.ofSeconds(6);
+
   /** Exceeds the vote timeout and the shard timeout. */
   private static final Duration LONG_FAULT_DURATION = Duration.ofSeconds(55);
 
@@ -92,10 +95,10 @@ record FaultSchedule(
     List<LocalNode> group = groups.get(random.nextInt(groups.size()));
     NodeRole role = group.getFirst().config().role();
     List<FaultKind> kinds =
-        Stream.of(FaultKind.values()).filter(kind -> kind.appliesTo(role)).toList();
+        Stream.of(FaultKind.values()).filter(kind -> kind.appliesTo(role) && injector.resources().isEnabled(kind)).toList();
     FaultKind kind = kinds.get(random.nextInt(kinds.size()));
     List<LocalNode> nodes = selectNodes(group, kind);
-    Duration duration = selectDuration();
+    Duration duration = selectDuration().plus(kind.limitsResource() ? HANDOVER_DURATION : Duration.ZERO);
     injectFault(
         kind, group, nodes, "for " + duration.toMillis() + " ms", () -> Thread.sleep(duration));
   }
@@ -141,7 +144,7 @@ record FaultSchedule(
           .findFirst()
           .ifPresent(index -> Collections.swap(nodes, 0, index));
     }
-    boolean limitedToMinority = random.nextInt(4) > 0 || kind.destroysData();
+    boolean limitedToMinority = random.nextInt(4) > 0 || kind.replacesDisk();
     int maxCount = limitedToMinority ? Math.max(1, (nodes.size() - 1) / 2) : nodes.size();
     return nodes.subList(0, 1 + random.nextInt(maxCount));
   }
