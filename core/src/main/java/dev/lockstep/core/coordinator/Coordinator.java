@@ -92,6 +92,11 @@ public final class Coordinator {
     return holder == null ? 0 : lastHeldEpoch;
   }
 
+  /** Returns whether another candidate's lease is overdue, so that this one may soon take over. */
+  public boolean expectsTakeover() {
+    return holder == null && leaseMonitor.isRenewalOverdue();
+  }
+
   /** Returns the progress of an unfinished change, if this candidate holds the lease. */
   public Optional<ChangeProgress> findProgress(String changeId, boolean includeShards) {
     return holder == null

@@ -44,6 +44,10 @@ final class LeaseMonitor {
     return lease.holder() == null || unchangedMillis >= getTimeoutMillis() + extraMillis;
   }
 
+  boolean isRenewalOverdue() {
+    return unchangedMillis >= SUSPICION_MILLIS;
+  }
+
   void observeLease(CoordinatorLease current) {
     long nowMillis = environment.getMonotonicMillis();
     long gapMillis = Math.min(nowMillis - observedAtMillis, MAX_OBSERVATION_GAP_MILLIS);

@@ -50,7 +50,6 @@ public final class FailoverPlanner {
     long probedAtMillis = Long.MIN_VALUE;
   }
 
-  private final long epoch;
   private final FailureDetector detector = new FailureDetector();
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final ConditionTimer majorityDetached = new ConditionTimer();
@@ -66,9 +65,15 @@ public final class FailoverPlanner {
   private final Map<Integer, Long> switchoverMillis = new HashMap<>();
 
   private List<ShardPlacement> placements = List.of();
+  private long epoch;
   private boolean rebalanceAllowed;
 
   public FailoverPlanner(long epoch) {
+    this.epoch = epoch;
+  }
+
+  /** Sets the epoch of later commands. */
+  public void setEpoch(long epoch) {
     this.epoch = epoch;
   }
 

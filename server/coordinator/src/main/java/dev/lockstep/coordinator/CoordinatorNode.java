@@ -70,7 +70,7 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
 
   private boolean isCutOffHolder() {
     FailoverDriver driver = failover;
-    return driver != null && !driver.reachesMostNodes();
+    return heldEpoch != 0 && driver != null && !driver.reachesMostNodes();
   }
 
   private synchronized void resignLease() {
@@ -103,33 +103,42 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
     } catch (InterruptedException _) {
       LOG.info("epoch={} stopped", heldEpoch);
     } finally {
-      updateEpoch(0);
+      updateEpoch(0, false);
     }
   }
 
   private void runIteration(List<Runnable> callbacks) {
     long epoch;
+    boolean expectsTakeover;
     synchronized (this) {
       callbacks.forEach(Runnable::run);
       coordinator.sendDueRequests();
       epoch = coordinator.getHeldEpoch();
+      expectsTakeover = coordinator.expectsTakeover();
     }
-    updateEpoch(epoch);
+    updateEpoch(epoch, expectsTakeover);
   }
 
-  private void updateEpoch(long epoch) {
-    if (epoch == heldEpoch) {
-      return;
-    }
-    if (failover != null) {
+  /** Probes start before a takeover, because primaries may have failed together with the holder. */
+  private void updateEpoch(long epoch, boolean expectsTakeover) {
+    FailoverDriver driver = failover;
+    boolean hasLostLease = heldEpoch != 0 && epoch != heldEpoch;
+    boolean requiresDriver = epoch != 0 || expectsTakeover;
+    if (hasLostLease) {
       LOG.info("epoch={} lease lost", heldEpoch);
-      failover.close();
-      failover = null;
     }
-    heldEpoch = epoch;
-    if (epoch != 0) {
+    if (driver != null && (hasLostLease || !requiresDriver)) {
+      driver.close();
+      driver = null;
+    }
+    if (driver == null && requiresDriver) {
+      driver = FailoverDriver.start(context);
+    }
+    if (driver != null && epoch != 0 && epoch != heldEpoch) {
       LOG.info("epoch={} lease acquired", epoch);
-      failover = FailoverDriver.start(context, epoch);
+      driver.assumeLease(epoch);
     }
+    failover = driver;
+    heldEpoch = epoch;
   }
 }

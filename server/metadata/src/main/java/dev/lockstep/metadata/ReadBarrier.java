@@ -1,5 +1,11 @@
 package dev.lockstep.metadata;
 
+import dev.lockstep.core.failover.ReadHistory;
+import dev.lockstep.client.LeaseAgeReader;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import dev.lockstep.client.SharedRead;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.rpc.NodeContext;
@@ -30,6 +36,7 @@ final class ReadBarrier {
   private final NodeContext context;
   private final RaftServer.Division division;
   private final TermConfirmation termConfirmation;
+  private final Map<String, Long> requestNanos = new ConcurrentHashMap<>();
   private final SharedRead<Long> leaderRead = new SharedRead<>(this::confirmCommitIndex);
   private final SharedRead<Long> followerRead = new SharedRead<>(this::requestReadIndex);
 
@@ -41,11 +48,14 @@ final class ReadBarrier {
     this.context = context;
     this.division = division;
     this.termConfirmation = new TermConfirmation(context);
+    // An earlier instance may have answered any replica until now.
+    context.cluster().getNodes(NodeRole.METADATA).forEach(node -> requestNanos.put(node.name(), System.nanoTime()));
     context
         .rpcServer()
         .register(
             TermConfirmation.GET_TERM,
-            _ -> {
+            leaderName -> {
+              recordRequest(leaderName);
               long term = division.getInfo().getCurrentTerm();
               if (!gate.permitsLeaderOf(term)) {
                 throw new RequestDeclinedException("this replica cannot confirm term " + term);
@@ -57,10 +67,26 @@ final class ReadBarrier {
         .register(
             GET_READ_INDEX,
             followerName -> {
+              recordRequest(followerName);
               long readIndex = leaderRead.read();
               followers.notifyFollower(followerName, readIndex);
               return readIndex;
             });
+    context.rpcServer().register(LeaseAgeReader.GET_READ_HISTORY, _ -> getHistory());
+  }
+
+  /** Must precede the answer to the request. */
+  private void recordRequest(String replicaName) {
+    requestNanos.computeIfPresent(replicaName, (_, _) -> System.nanoTime());
+  }
+
+  private ReadHistory getHistory() {
+    long term = division.getInfo().getCurrentTerm();
+    boolean leader = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
+    long nowNanos = System.nanoTime();
+    Map<String, Long> ageMillis = new HashMap<>();
+    requestNanos.forEach((name, nanos) -> ageMillis.put(name, TimeUnit.NANOSECONDS.toMillis(nowNanos - nanos)));
+    return new ReadHistory(term, leader, ageMillis);
   }
 
   /**

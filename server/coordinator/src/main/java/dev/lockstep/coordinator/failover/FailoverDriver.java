@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link FailoverPlanner} while this coordinator holds the lease. The planner is confined to
+ * Runs a {@link FailoverPlanner} while this coordinator holds the lease or expects to. The planner is confined to
  * one thread that never blocks on the network: replies reach it through a queue.
  */
 public final class FailoverDriver implements AutoCloseable {
@@ -39,29 +39,39 @@ public final class FailoverDriver implements AutoCloseable {
 
   private final RpcClient rpc;
   private final MetadataClient metadata;
-  private final long epoch;
-  private final FailoverPlanner planner;
+  private final FailoverPlanner planner = new FailoverPlanner(0);
   private final BlockingQueue<Runnable> replies = new LinkedBlockingQueue<>();
   private final Thread thread =
       Thread.ofPlatform().daemon().name("failover").unstarted(this::runPlanner);
   private volatile boolean reachesMostNodes = true;
+
+  /** 0 until the lease is held. */
+  private volatile long epoch;
+
   private boolean metadataCallPending;
   private long nextGatewayProbeMillis = Long.MIN_VALUE;
   private long nextRefreshMillis = Long.MIN_VALUE;
 
-  private FailoverDriver(RpcClient rpc, MetadataClient metadata, long epoch) {
+  private FailoverDriver(RpcClient rpc, MetadataClient metadata) {
     this.rpc = rpc;
     this.metadata = metadata;
-    this.epoch = epoch;
-    this.planner = new FailoverPlanner(epoch);
   }
 
-  /** Starts supervising all shards under {@code epoch}. */
-  public static FailoverDriver start(NodeContext context, long epoch) {
+  /** Starts to probe all shard nodes. It sends no command before {@link #assumeLease}. */
+  public static FailoverDriver start(NodeContext context) {
     MetadataClient metadata = new MetadataClient(context.cluster(), context.rpcClient());
-    FailoverDriver driver = new FailoverDriver(context.rpcClient(), metadata, epoch);
+    FailoverDriver driver = new FailoverDriver(context.rpcClient(), metadata);
     driver.thread.start();
     return driver;
+  }
+
+  /** Starts to supervise all shards under {@code heldEpoch}. Thread-safe. */
+  public void assumeLease(long heldEpoch) {
+    replies.add(
+        () -> {
+          planner.setEpoch(heldEpoch);
+          epoch = heldEpoch;
+        });
   }
 
   /** Returns whether more than half of the shard nodes answer its probes. Thread-safe. */
@@ -126,14 +136,16 @@ public final class FailoverDriver implements AutoCloseable {
   }
 
   private void startMetadataCall(long nowMillis) {
-    List<PlacementCommand> commands =
-        new ArrayList<>(planner.planElections(nowMillis, System.currentTimeMillis()));
+    List<PlacementCommand> commands = new ArrayList<>();
+    if (epoch != 0) {
+      commands.addAll(planner.planElections(nowMillis, System.currentTimeMillis()));
+    }
     commands.forEach(command -> LOG.info("epoch={} {}", epoch, command));
     if (nowMillis >= nextRefreshMillis) {
       nextRefreshMillis = nowMillis + REFRESH_INTERVAL_MILLIS;
       List<PlacementCommand.ReplicatedPosition> positions =
           planner.collectAdvancedPositions(nowMillis);
-      if (!positions.isEmpty()) {
+      if (epoch != 0 && !positions.isEmpty()) {
         commands.addFirst(new PlacementCommand.RecordPositions(positions));
       }
     } else if (commands.isEmpty()) {

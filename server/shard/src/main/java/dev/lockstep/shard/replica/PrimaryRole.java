@@ -80,6 +80,8 @@ final class PrimaryRole extends ReplicaRole {
     AutoCloseable services = () -> {};
     try (session;
         PrivilegeMigration migration = new PrivilegeMigration(environment)) {
+      // The metadata's answers about the leases arrive during the promotion.
+      EarlierLeases leases = elected ? new EarlierLeases(environment.cluster(), placement, termObservedNanos) : null;
       startServer();
       environment.fingerprint().storeFingerprint();
       session.assignPasswords();
@@ -88,9 +90,9 @@ final class PrimaryRole extends ReplicaRole {
       standbys = new StandbyRegistry(environment, placement, standbyNames, session, replication);
       CommitQuorum quorum = new CommitQuorum(environment, placement, standbyNames, replication);
       recordFirstCommit(replication, quorum);
-      if (elected) {
+      if (leases != null) {
         logEvent("replicated the first commit");
-        awaitEarlierLeases();
+        awaitEarlierLeases(leases);
       }
       services = startServices(replication, migration);
       migration.start();
@@ -161,8 +163,7 @@ final class PrimaryRole extends ReplicaRole {
         });
   }
 
-  private void awaitEarlierLeases() throws InterruptedException {
-    EarlierLeases leases = new EarlierLeases(environment.cluster(), placement, termObservedNanos);
+  private void awaitEarlierLeases(EarlierLeases leases) throws InterruptedException {
     while (!leases.haveEnded()) {
       sleepUnlessStopped(LEASE_POLL_MILLIS);
     }
