@@ -41,10 +41,12 @@ final class StandbyGrants {
   private static final Duration QUIET_REQUEST_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeContext context;
+  private final BulkIsolation isolation;
   private final Map<Standby, Peer> peers = new ConcurrentHashMap<>();
 
   StandbyGrants(NodeContext context, HostScheduler localScheduler, BulkIsolation isolation) {
     this.context = context;
+    this.isolation = isolation;
     context
         .rpcServer()
         .register(
@@ -55,7 +57,7 @@ final class StandbyGrants {
                 isolation.renewReplayLease(shardId);
               }
               return new Reply(
-                  localScheduler.requestGrant(demand, false), localScheduler.getWritesPerSecond());
+                  localScheduler.requestGrant(demand, false).limitTo(getLocalLimit()), localScheduler.getWritesPerSecond());
             });
   }
 
@@ -71,11 +73,15 @@ final class StandbyGrants {
                     peers.computeIfAbsent(new Standby(name, shardId, urgent), _ -> new Peer(name)))
             .toList();
     standbys.forEach(peer -> peer.sendRequestIfDue(demand.withShardId(shardId)));
-    BulkGrant grant = BulkGrant.UNLIMITED;
+    BulkGrant grant = getLocalLimit();
     for (Peer peer : standbys) {
       grant = grant.limitTo(peer.awaitGrant());
     }
     return grant;
+  }
+
+  private BulkGrant getLocalLimit() {
+    return isolation.isSuspended() ? BulkGrant.SUSPENDED : BulkGrant.UNLIMITED;
   }
 
   private final class Peer {
