@@ -1,5 +1,6 @@
 package dev.lockstep.shard.data;
 
+import java.util.HashMap;
 import dev.lockstep.client.BackupMethods;
 import dev.lockstep.client.DropVote;
 import dev.lockstep.client.SequenceMethods;
@@ -150,6 +151,13 @@ public final class DataServer implements AutoCloseable {
             .flatMap(pid -> Stream.ofNullable(activities.get(pid)))
             .map(GatedSession.Activity::clientId)
             .toList());
+  }
+
+  /** Returns, by shard id, the median latency of the recent writes that this node has served. */
+  public Map<Integer, Long> readWriteDelayMillis() {
+    Map<Integer, Long> delays = new HashMap<>();
+    services.forEach((shardId, service) -> delays.put(shardId, service.getResources().getLatencyMonitor().getRecentMedianMillis()));
+    return delays;
   }
 
   /** Returns the recent client writes per second that this node has served for {@code shardId}. */
