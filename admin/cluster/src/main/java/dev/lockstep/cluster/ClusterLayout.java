@@ -1,7 +1,5 @@
 package dev.lockstep.cluster;
 
-import java.util.function.IntFunction;
-import java.util.stream.Stream;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
@@ -11,7 +9,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The shape of a new cluster. Each entry of a metadata, coordinator or gateway host list is one
@@ -46,7 +46,10 @@ public record ClusterLayout(
       throw new IllegalArgumentException("the replica count must be 1 or 3, not " + replicaCount);
     }
     List<ZonedHost> known =
-        ZonedHost.parseAll(Stream.of(shardHosts, metadataHosts, coordinatorHosts, gatewayHosts).flatMap(List::stream).toList());
+        ZonedHost.parseAll(
+            Stream.of(shardHosts, metadataHosts, coordinatorHosts, gatewayHosts)
+                .flatMap(List::stream)
+                .toList());
     shardHosts = resolveZones(shardHosts, known);
     metadataHosts = resolveZones(metadataHosts, known);
     coordinatorHosts = resolveZones(coordinatorHosts, known);
@@ -57,12 +60,19 @@ public record ClusterLayout(
     }
   }
 
-  /** Throws unless each of the {@code replicaCount} replicas of a shard can have its own host and zone. */
+  /**
+   * Throws unless each of the {@code replicaCount} replicas of a shard can have its own host and
+   * zone.
+   */
   public static void checkHostCount(List<String> hosts, int replicaCount) {
     if (countDomains(hosts) < replicaCount) {
       throw new IllegalArgumentException(
           "the %d replicas of a shard require %d different %s, but --hosts is %s"
-              .formatted(replicaCount, replicaCount, hasZones(hosts) ? "zones" : "hosts", String.join(",", hosts)));
+              .formatted(
+                  replicaCount,
+                  replicaCount,
+                  hasZones(hosts) ? "zones" : "hosts",
+                  String.join(",", hosts)));
     }
   }
 
@@ -88,12 +98,22 @@ public record ClusterLayout(
   public ClusterLayout withLocalZones(int zoneCount) {
     if (zoneCount < MAX_REPLICA_COUNT || zoneCount > MAX_SHARD_COUNT) {
       throw new IllegalArgumentException(
-          "the zone count must be from %d to %d, not %d".formatted(MAX_REPLICA_COUNT, MAX_SHARD_COUNT, zoneCount));
+          "the zone count must be from %d to %d, not %d"
+              .formatted(MAX_REPLICA_COUNT, MAX_SHARD_COUNT, zoneCount));
     }
     IntFunction<List<String>> rotate =
-        count -> IntStream.range(0, count).mapToObj(index -> LOOPBACK + "@zone-" + index % zoneCount).toList();
-    return new ClusterLayout(shardCount, replicaCount, rotate.apply(zoneCount), rotate.apply(metadataHosts.size()),
-        rotate.apply(coordinatorHosts.size()), rotate.apply(gatewayHosts.size()), basePort);
+        count ->
+            IntStream.range(0, count)
+                .mapToObj(index -> LOOPBACK + "@zone-" + index % zoneCount)
+                .toList();
+    return new ClusterLayout(
+        shardCount,
+        replicaCount,
+        rotate.apply(zoneCount),
+        rotate.apply(metadataHosts.size()),
+        rotate.apply(coordinatorHosts.size()),
+        rotate.apply(gatewayHosts.size()),
+        basePort);
   }
 
   public ClusterLayout withShardHosts(List<String> hosts) {
@@ -103,11 +123,15 @@ public record ClusterLayout(
 
   /** Returns the host of each shard node. A repeated host receives more nodes, if it can. */
   public List<ZonedHost> listShardNodeHosts() {
-    List<ZonedHost> rotation = new ArrayList<>(ZonedHost.interleaveZones(ZonedHost.parseAll(shardHosts)));
+    List<ZonedHost> rotation =
+        new ArrayList<>(ZonedHost.interleaveZones(ZonedHost.parseAll(shardHosts)));
     List<ZonedHost> hosts = new ArrayList<>();
     while (hosts.size() < getShardNodeCount()) {
       List<String> ringDomains =
-          hosts.stream().skip(getFirstIndexOfRing(hosts.size())).map(ZonedHost::getFailureDomain).toList();
+          hosts.stream()
+              .skip(getFirstIndexOfRing(hosts.size()))
+              .map(ZonedHost::getFailureDomain)
+              .toList();
       ZonedHost host =
           rotation.stream()
               .filter(candidate -> !ringDomains.contains(candidate.getFailureDomain()))
@@ -143,9 +167,12 @@ public record ClusterLayout(
 
   ClusterConfig createConfig(boolean externalShards) {
     List<NodeConfig> nodes = new ArrayList<>();
-    ZonedHost.parseAll(gatewayHosts).forEach(host -> addNode(nodes, NodeRole.GATEWAY, host, List.of()));
-    ZonedHost.parseAll(metadataHosts).forEach(host -> addNode(nodes, NodeRole.METADATA, host, List.of()));
-    ZonedHost.parseAll(coordinatorHosts).forEach(host -> addNode(nodes, NodeRole.COORDINATOR, host, List.of()));
+    ZonedHost.parseAll(gatewayHosts)
+        .forEach(host -> addNode(nodes, NodeRole.GATEWAY, host, List.of()));
+    ZonedHost.parseAll(metadataHosts)
+        .forEach(host -> addNode(nodes, NodeRole.METADATA, host, List.of()));
+    ZonedHost.parseAll(coordinatorHosts)
+        .forEach(host -> addNode(nodes, NodeRole.COORDINATOR, host, List.of()));
     List<ZonedHost> hosts = listShardNodeHosts();
     for (int index = 0; index < hosts.size(); index++) {
       addNode(nodes, NodeRole.SHARD, hosts.get(index), getHostedShardIds(index));
@@ -160,8 +187,8 @@ public record ClusterLayout(
   }
 
   /**
-   * Any two nodes of a ring share a shard. If the hosts or zones are too few for a last ring that absorbs
-   * the remainder, additional nodes complete another ring.
+   * Any two nodes of a ring share a shard. If the hosts or zones are too few for a last ring that
+   * absorbs the remainder, additional nodes complete another ring.
    */
   private int getShardNodeCount() {
     long domainCount = countDomains(shardHosts);
@@ -187,7 +214,8 @@ public record ClusterLayout(
         .toList();
   }
 
-  private void addNode(List<NodeConfig> nodes, NodeRole role, ZonedHost host, List<Integer> shardIds) {
+  private void addNode(
+      List<NodeConfig> nodes, NodeRole role, ZonedHost host, List<Integer> shardIds) {
     long roleIndex = nodes.stream().filter(node -> node.role() == role).count();
     int hostIndex = (int) nodes.stream().filter(node -> node.host().equals(host.host())).count();
     int port = basePort + hostIndex * NodeConfig.PORT_COUNT;

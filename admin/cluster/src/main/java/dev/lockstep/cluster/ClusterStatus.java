@@ -1,7 +1,5 @@
 package dev.lockstep.cluster;
 
-import dev.lockstep.core.failover.HostReport;
-import dev.lockstep.core.failover.Slowness;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.ReplicaMethods;
@@ -10,8 +8,10 @@ import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.failover.Election;
+import dev.lockstep.core.failover.HostReport;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.failover.Slowness;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Membership;
@@ -114,7 +114,13 @@ public record ClusterStatus(
     List<ReplicaProbe.Response> replies =
         health.isEmpty() || node.role() != NodeRole.SHARD
             ? List.of()
-            : connection.rpcClient().collectReplies(List.of(node), ReplicaMethods.PROBE, ReplicaProbe.STATUS_ONLY, MetadataClient.DEFAULT_TIMEOUT);
+            : connection
+                .rpcClient()
+                .collectReplies(
+                    List.of(node),
+                    ReplicaMethods.PROBE,
+                    ReplicaProbe.STATUS_ONLY,
+                    MetadataClient.DEFAULT_TIMEOUT);
     return new Node(
         node.name(),
         node.role().name().toLowerCase(Locale.ROOT),
@@ -131,7 +137,11 @@ public record ClusterStatus(
         health.map(NodeHealth::blocked).orElse(List.of()),
         health.map(NodeHealth::version).orElse(null),
         replies.stream().anyMatch(ReplicaProbe.Response::drained),
-        replies.stream().findFirst().map(ReplicaProbe.Response::host).map(HostReport::slowness).orElse(null));
+        replies.stream()
+            .findFirst()
+            .map(ReplicaProbe.Response::host)
+            .map(HostReport::slowness)
+            .orElse(null));
   }
 
   private static List<Shard> readShards(

@@ -42,7 +42,11 @@ public record HostReplacement(ClusterConnection connection) {
    * @param ignoresZones permits a move after which the loss of a zone causes an outage
    */
   public Report replaceHost(
-      String oldHost, ZonedHost target, List<String> nodeNames, @Nullable Integer basePort, boolean ignoresZones)
+      String oldHost,
+      ZonedHost target,
+      List<String> nodeNames,
+      @Nullable Integer basePort,
+      boolean ignoresZones)
       throws IOException, InterruptedException, GeneralSecurityException {
     String newHost = target.host();
     connection.updateMembership();
@@ -100,7 +104,9 @@ public record HostReplacement(ClusterConnection connection) {
                   .formatted(port, host, other.name()));
         }
       }
-      moved.add(ClusterLayout.createNode(node.name(), node.role(), locateNode(node, target), port, node.shardIds()));
+      moved.add(
+          ClusterLayout.createNode(
+              node.name(), node.role(), locateNode(node, target), port, node.shardIds()));
     }
     return moved;
   }
@@ -110,7 +116,8 @@ public record HostReplacement(ClusterConnection connection) {
     if (target.zone() == null && node.host().equals(target.host())) {
       return ZonedHost.ofNode(node);
     }
-    ZonedHost location = target.resolveZone(connection.config().nodes().stream().map(ZonedHost::ofNode).toList());
+    ZonedHost location =
+        target.resolveZone(connection.config().nodes().stream().map(ZonedHost::ofNode).toList());
     if (node.zone() != null) {
       ZonedHost.checkZonesComplete(List.of(ZonedHost.ofNode(node), location));
     }
@@ -123,7 +130,8 @@ public record HostReplacement(ClusterConnection connection) {
     // A move that only reduces an existing violation changes its text.
     if (outages.size() > existing.size()) {
       outages.removeAll(existing);
-      throw new IllegalArgumentException(outages.getFirst() + "; choose another zone, or pass --ignore-zones");
+      throw new IllegalArgumentException(
+          outages.getFirst() + "; choose another zone, or pass --ignore-zones");
     }
   }
 

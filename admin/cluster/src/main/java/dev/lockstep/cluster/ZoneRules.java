@@ -55,7 +55,8 @@ public final class ZoneRules {
     return describeLosses(replicas, replicas.size() / 2 + 1, "the metadata");
   }
 
-  private static List<String> describeLosses(List<NodeConfig> nodes, int requiredCount, String subject) {
+  private static List<String> describeLosses(
+      List<NodeConfig> nodes, int requiredCount, String subject) {
     Map<String, List<String>> namesByZone = new TreeMap<>();
     for (NodeConfig node : nodes) {
       if (node.zone() != null) {

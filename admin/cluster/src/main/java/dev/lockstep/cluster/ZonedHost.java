@@ -23,7 +23,8 @@ public record ZonedHost(String host, @Nullable String zone) {
     Matcher match = SYNTAX.matcher(text);
     if (!match.matches()) {
       throw new IllegalArgumentException(
-          "'%s' is neither HOST nor HOST@ZONE; a zone has 1 to 63 letters, digits, '.', '_' and '-'".formatted(text));
+          "'%s' is neither HOST nor HOST@ZONE; a zone has 1 to 63 letters, digits, '.', '_' and '-'"
+              .formatted(text));
     }
     return new ZonedHost(match.group(1), match.group(2));
   }
@@ -66,7 +67,8 @@ public record ZonedHost(String host, @Nullable String zone) {
       for (ZonedHost entry : hosts) {
         if (entry.zone == null) {
           throw new IllegalArgumentException(
-              "host %s requires a zone, because other hosts have one: write %s@ZONE".formatted(entry.host, entry.host));
+              "host %s requires a zone, because other hosts have one: write %s@ZONE"
+                  .formatted(entry.host, entry.host));
         }
       }
     }
@@ -77,7 +79,11 @@ public record ZonedHost(String host, @Nullable String zone) {
     Map<String, Integer> counts = new HashMap<>();
     List<Integer> ranks = new ArrayList<>();
     hosts.forEach(entry -> ranks.add(counts.merge(String.valueOf(entry.zone), 1, Integer::sum)));
-    return IntStream.range(0, hosts.size()).boxed().sorted(Comparator.comparing(ranks::get)).map(hosts::get).toList();
+    return IntStream.range(0, hosts.size())
+        .boxed()
+        .sorted(Comparator.comparing(ranks::get))
+        .map(hosts::get)
+        .toList();
   }
 
   /** Selects {@code count} evenly spaced hosts, from each zone in turn. */
@@ -85,7 +91,11 @@ public record ZonedHost(String host, @Nullable String zone) {
     List<List<ZonedHost>> zones =
         List.copyOf(
             hosts.stream()
-                .collect(Collectors.groupingBy(entry -> String.valueOf(entry.zone), LinkedHashMap::new, Collectors.toList()))
+                .collect(
+                    Collectors.groupingBy(
+                        entry -> String.valueOf(entry.zone),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
                 .values());
     int roundCount = Math.ceilDiv(count, zones.size());
     return IntStream.range(0, count)

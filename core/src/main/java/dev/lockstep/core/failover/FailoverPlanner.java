@@ -1,6 +1,5 @@
 package dev.lockstep.core.failover;
 
-import java.util.Comparator;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionStart;
@@ -9,6 +8,7 @@ import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Topology;
 import dev.lockstep.core.model.WalPosition;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -170,7 +170,11 @@ public final class FailoverPlanner {
       Optional<ElectionStart> start = planElectionStart(placement, statuses, nowMillis);
       start.ifPresent(starts::add);
       if (start.isEmpty() && placement.primary() == null) {
-        Election.chooseWinner(placement, statuses, majorityAgeMillis, name -> isAvoided(name) || !isSuccessor(placement, name))
+        Election.chooseWinner(
+                placement,
+                statuses,
+                majorityAgeMillis,
+                name -> isAvoided(name) || !isSuccessor(placement, name))
             .ifPresent(results::add);
       }
       planRebalance(placement, statuses, nowMillis);
@@ -275,10 +279,15 @@ public final class FailoverPlanner {
   }
 
   private static boolean isDue(
-      Handover handover, ShardPlacement placement, Map<String, ReplicaStatus> statuses, long nowMillis) {
+      Handover handover,
+      ShardPlacement placement,
+      Map<String, ReplicaStatus> statuses,
+      long nowMillis) {
     return handover.term() == placement.term()
         && (nowMillis >= handover.deadlineMillis()
-            || countMatching(statuses, status -> isInState(status, placement, ReplicaState.RESIGNED)) > 0);
+            || countMatching(
+                    statuses, status -> isInState(status, placement, ReplicaState.RESIGNED))
+                > 0);
   }
 
   private boolean isSuccessor(ShardPlacement placement, String nodeName) {
@@ -410,7 +419,8 @@ public final class FailoverPlanner {
             && isInState(preferred, placement, ReplicaState.STREAMING)
             && hasStandbys;
     if (readyToRebalance.measureAge(placement.shardId(), ready, nowMillis) >= REBALANCE_DELAY_MILLIS
-        || drains || handsOver) {
+        || drains
+        || handsOver) {
       resigningTerms.put(placement.shardId(), placement.term());
       switchoverMillis.put(placement.shardId(), nowMillis);
     } else {
@@ -430,7 +440,9 @@ public final class FailoverPlanner {
 
   private boolean isAvoided(String nodeName) {
     ReplicaProbe.Response response = getNode(nodeName).response;
-    return isDrained(nodeName) || isIsolated(nodeName) || gateways.isAvoided(nodeName)
+    return isDrained(nodeName)
+        || isIsolated(nodeName)
+        || gateways.isAvoided(nodeName)
         || (response != null && response.host() != null && response.host().isQuarantined());
   }
 
@@ -438,7 +450,8 @@ public final class FailoverPlanner {
     return new ReplicaProbe(
         List.copyOf(node.placements),
         node.placements.stream().filter(this::isResigning).map(ShardPlacement::shardId).toList(),
-        node.placements.stream().anyMatch(placement -> slowHosts.requiresLoad(placement.shardId(), nowMillis)),
+        node.placements.stream()
+            .anyMatch(placement -> slowHosts.requiresLoad(placement.shardId(), nowMillis)),
         node.placements.stream()
             .filter(placement -> nodeName.equals(placement.primary()))
             .flatMap(placement -> slowHosts.findSlowness(placement, nowMillis).stream())

@@ -13,7 +13,8 @@ public record HostLoad(Processors processors, Disk disk) {
    *
    * @param waitingThreads the mean number of the agent's threads that wait for a processor
    * @param runningThreads the mean number of them that run
-   * @param usedCores the processors that the agent and its servers use; {@code count} if that is unknown
+   * @param usedCores the processors that the agent and its servers use; {@code count} if that is
+   *     unknown
    * @param minIdleCores the fewest idle processors in the last second
    */
   public record Processors(

@@ -1,10 +1,10 @@
 package dev.lockstep.core.failover;
 
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.ShardPlacement;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a shard node for the status of its replicas. Placements only move forward, so any node may
@@ -14,8 +14,11 @@ import java.util.Optional;
  * @param measuresLoad whether the node must report its {@link HostLoad}
  * @param slowness set if the node must suspend bulk work
  */
-public record ReplicaProbe(List<ShardPlacement> placements, List<Integer> resigningShardIds,
-    @OptionalField boolean measuresLoad, @OptionalField @Nullable Slowness slowness) {
+public record ReplicaProbe(
+    List<ShardPlacement> placements,
+    List<Integer> resigningShardIds,
+    @OptionalField boolean measuresLoad,
+    @OptionalField @Nullable Slowness slowness) {
   public static final ReplicaProbe STATUS_ONLY = new ReplicaProbe(List.of(), List.of());
 
   public ReplicaProbe(List<ShardPlacement> placements, List<Integer> resigningShardIds) {
@@ -35,7 +38,11 @@ public record ReplicaProbe(List<ShardPlacement> placements, List<Integer> resign
       @OptionalField boolean isolated,
       @OptionalField List<Integer> idleShardIds,
       @OptionalField @Nullable HostReport host) {
-    public Response(List<ReplicaStatus> replicas, boolean drained, boolean isolated, List<Integer> idleShardIds) {
+    public Response(
+        List<ReplicaStatus> replicas,
+        boolean drained,
+        boolean isolated,
+        List<Integer> idleShardIds) {
       this(replicas, drained, isolated, idleShardIds, null);
     }
 

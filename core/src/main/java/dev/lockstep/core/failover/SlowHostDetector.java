@@ -27,7 +27,9 @@ final class SlowHostDetector {
   /** A suspension that has not helped by this score ends, so that the change can finish. */
   private static final long MAX_SCORE = 30_000;
 
-  /** Added if writes are slow again this soon after a suspension: the host cannot bear bulk work. */
+  /**
+   * Added if writes are slow again this soon after a suspension: the host cannot bear bulk work.
+   */
   private static final long RELAPSE_SCORE = 1_500;
 
   private static final long RELAPSE_MILLIS = 10_000;
@@ -181,8 +183,11 @@ final class SlowHostDetector {
   }
 
   /** If a second host of one shard looks slow, the clients are the more likely cause. */
-  private static boolean hasQuarantinedStandby(ShardPlacement placement, Map<String, HostReport> reports) {
-    return placement.listStandbys().stream().map(reports::get).anyMatch(report -> report != null && report.isQuarantined());
+  private static boolean hasQuarantinedStandby(
+      ShardPlacement placement, Map<String, HostReport> reports) {
+    return placement.listStandbys().stream()
+        .map(reports::get)
+        .anyMatch(report -> report != null && report.isQuarantined());
   }
 
   /** An election without the slow host requires both standbys, and waits for their replay. */

@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a node does about the findings of the {@link SlowHostDetector}. After a handover it is
- * quarantined: it receives no primary until it has passed consecutive capacity tests, because a slow
- * host without a primary looks healthy. The node keeps this state, so it outlives a coordinator.
- * Times are monotonic milliseconds. Thread-safe.
+ * quarantined: it receives no primary until it has passed consecutive capacity tests, because a
+ * slow host without a primary looks healthy. The node keeps this state, so it outlives a
+ * coordinator. Times are monotonic milliseconds. Thread-safe.
  */
 public final class SlowHostState {
   /** A request of the coordinator ends after this time, unless a probe repeats it. */

@@ -15,7 +15,8 @@ public record Slowness(Resource resource, double usedCores, String reason, boole
 
   /** Describes the finding and its effect to an operator. */
   public String formatText() {
-    return "slow, %s: %s".formatted(handsOver ? "receives no primary" : "suspends bulk work", reason);
+    return "slow, %s: %s"
+        .formatted(handsOver ? "receives no primary" : "suspends bulk work", reason);
   }
 
   Slowness withHandover() {

@@ -1,6 +1,5 @@
 package dev.lockstep.core.model;
 
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.OptionalField;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the shards differ from those with which the cluster was created. The metadata owns it, and
@@ -29,7 +29,11 @@ public record Membership(
 
   /** A shard node at its first address, with the properties of its entry in the cluster file. */
   public record AddedNode(
-      String name, String host, String listenAddress, int basePort, List<Integer> shardIds,
+      String name,
+      String host,
+      String listenAddress,
+      int basePort,
+      List<Integer> shardIds,
       @OptionalField @Nullable String zone) {}
 
   public ShardState getState(int shardId) {

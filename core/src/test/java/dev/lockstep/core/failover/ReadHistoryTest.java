@@ -8,8 +8,10 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class ReadHistoryTest {
-  private static final ReadHistory LEADER = new ReadHistory(7, true, Map.of("b", 1L, "d", 2_500L, "e", 3_000L));
-  private static final ReadHistory FOLLOWER = new ReadHistory(7, false, Map.of("a", 1L, "d", 9_000L, "e", 1_800L));
+  private static final ReadHistory LEADER =
+      new ReadHistory(7, true, Map.of("b", 1L, "d", 2_500L, "e", 3_000L));
+  private static final ReadHistory FOLLOWER =
+      new ReadHistory(7, false, Map.of("a", 1L, "d", 9_000L, "e", 1_800L));
 
   @Test
   void usesTheLatestRequestOfAnySilentReplica() {

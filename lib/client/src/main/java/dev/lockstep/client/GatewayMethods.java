@@ -10,7 +10,10 @@ public final class GatewayMethods {
   /** Responds at once, with the results of earlier checks. */
   public static final RpcMethod<GatewayProbe, GatewayProbe.Response> PROBE =
       new RpcMethod<>(
-          "ProbeGateway", GatewayProbe.class, GatewayProbe.Response.class, Set.of(NodeRole.COORDINATOR));
+          "ProbeGateway",
+          GatewayProbe.class,
+          GatewayProbe.Response.class,
+          Set.of(NodeRole.COORDINATOR));
 
   private GatewayMethods() {}
 }

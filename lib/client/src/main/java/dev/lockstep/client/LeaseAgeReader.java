@@ -32,7 +32,8 @@ public final class LeaseAgeReader {
     replicaNames = replicas.stream().map(NodeConfig::name).toList();
   }
 
-  static CompletableFuture<Duration> readLeaseAge(RpcClient rpc, List<NodeConfig> replicas, int shardId, Duration timeout) {
+  static CompletableFuture<Duration> readLeaseAge(
+      RpcClient rpc, List<NodeConfig> replicas, int shardId, Duration timeout) {
     LeaseAgeReader reader = new LeaseAgeReader(replicas);
     for (String name : reader.replicaNames) {
       var _ =
@@ -41,7 +42,8 @@ public final class LeaseAgeReader {
               .thenCompose(_ -> rpc.callAsync(name, GET_READ_HISTORY, "", timeout))
               .thenAccept(history -> reader.recordHistory(name, history));
     }
-    CompletableFuture.delayedExecutor(SILENCE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).execute(reader::boundSilentReplicas);
+    CompletableFuture.delayedExecutor(SILENCE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .execute(reader::boundSilentReplicas);
     return reader.result.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
@@ -62,11 +64,20 @@ public final class LeaseAgeReader {
 
   private synchronized void boundSilentReplicas() {
     ReadHistory.boundSilentLeaseAge(replicaNames, histories)
-        .ifPresent(ageMillis -> completeResult(TimeUnit.MILLISECONDS.toNanos(Math.min(ageMillis, Integer.MAX_VALUE)) + System.nanoTime() - historyNanos));
+        .ifPresent(
+            ageMillis ->
+                completeResult(
+                    TimeUnit.MILLISECONDS.toNanos(Math.min(ageMillis, Integer.MAX_VALUE))
+                        + System.nanoTime()
+                        - historyNanos));
   }
 
   private void completeResult(long maxAgeNanos) {
     long nowNanos = System.nanoTime();
-    result.complete(Duration.ofNanos(renewalNanos.values().stream().map(nanos -> nowNanos - nanos).reduce(maxAgeNanos, Math::min)));
+    result.complete(
+        Duration.ofNanos(
+            renewalNanos.values().stream()
+                .map(nanos -> nowNanos - nanos)
+                .reduce(maxAgeNanos, Math::min)));
   }
 }

@@ -46,6 +46,7 @@ public final class MetadataClient {
 
   private final RpcClient rpc;
   private final List<NodeConfig> replicas;
+  private final SilentReplicas silentReplicas;
   private final AtomicInteger preferredIndex = new AtomicInteger();
 
   private final AtomicLong outageStartNanos = new AtomicLong(NO_OUTAGE);
@@ -72,6 +73,7 @@ public final class MetadataClient {
     this.witness = witness;
     this.rpc = rpc;
     this.replicas = cluster.getNodes(NodeRole.METADATA);
+    this.silentReplicas = new SilentReplicas(rpc, replicas);
   }
 
   /** Creates the client of a shard node, whose views pass through its {@link MetadataWitness}. */
@@ -135,6 +137,11 @@ public final class MetadataClient {
     return result;
   }
 
+  /** Finds the replicas that do not answer in the background, so that later calls skip them. */
+  public void checkReplicas() {
+    silentReplicas.startChecks();
+  }
+
   /** Returns the time since the group last answered a query, or since this client's creation. */
   public Duration getLastResultAge() {
     return Duration.ofNanos(System.nanoTime() - lastResultNanos);
@@ -186,6 +193,9 @@ public final class MetadataClient {
         Duration responseTimeout =
             hedged ? Duration.ofNanos(Math.min(MAX_ATTEMPT_NANOS, remainingNanos)) : attemptTimeout;
         String nodeName = replicas.get(index).name();
+        if (silentReplicas.isSkipped(nodeName)) {
+          throw new RpcException(RpcException.Kind.NOT_EXECUTED, nodeName + " does not answer");
+        }
         ReplicaResponse<R> response =
             call.awaitResponse(
                 nodeName,
@@ -199,6 +209,9 @@ public final class MetadataClient {
         }
         return response.value();
       } catch (RpcException failure) {
+        if (failure.getKind() == RpcException.Kind.OUTCOME_UNKNOWN) {
+          silentReplicas.startChecks();
+        }
         if ((attempt + 1) % replicas.size() == 0) {
           LockSupport.parkNanos(
               Math.min(computeRotationDelayNanos(), deadline - System.nanoTime()));

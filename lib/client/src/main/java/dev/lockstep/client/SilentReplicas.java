@@ -14,9 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class SilentReplicas {
   private static final Duration MIN_SILENCE = Duration.ofMillis(300);
-
-  /** A replica is skipped only while its check is outstanding, so it is tried again this often. */
-  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
 
   private final RpcClient rpc;
   private final List<NodeConfig> replicas;
@@ -30,13 +28,25 @@ final class SilentReplicas {
   /** Sends a health check to each replica that has none outstanding. */
   void startChecks() {
     for (NodeConfig replica : replicas) {
-      String name = replica.name();
-      if (checkStartNanos.putIfAbsent(name, System.nanoTime()) == null) {
-        var _ =
-            rpc.callAsync(name, NodeHealth.METHOD, "", CHECK_TIMEOUT)
-                .whenComplete((_, _) -> checkStartNanos.remove(name));
+      if (checkStartNanos.putIfAbsent(replica.name(), System.nanoTime()) == null) {
+        sendCheck(replica.name());
       }
     }
+  }
+
+  /** Repeats a check that times out, so that the replica remains silent. */
+  private void sendCheck(String name) {
+    long deadlineNanos = System.nanoTime() + CHECK_TIMEOUT.toNanos();
+    var _ =
+        rpc.callAsync(name, NodeHealth.METHOD, "", CHECK_TIMEOUT)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null && System.nanoTime() - deadlineNanos >= 0) {
+                    sendCheck(name);
+                  } else {
+                    checkStartNanos.remove(name);
+                  }
+                });
   }
 
   /** Returns false if half of the replicas are silent, because this process may be the slow one. */

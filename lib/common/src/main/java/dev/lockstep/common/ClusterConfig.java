@@ -97,7 +97,8 @@ public record ClusterConfig(
               node.host(),
               node.listenAddress(),
               node.basePort(),
-              node.shardIds(), node.zone()));
+              node.shardIds(),
+              node.zone()));
     }
     byName
         .values()
@@ -113,7 +114,13 @@ public record ClusterConfig(
   }
 
   public ClusterConfig mapNodes(UnaryOperator<NodeConfig> update) {
-    return new ClusterConfig(formatVersion, clusterId, shardCount, nodes.stream().map(update).toList(), externalShards, membership);
+    return new ClusterConfig(
+        formatVersion,
+        clusterId,
+        shardCount,
+        nodes.stream().map(update).toList(),
+        externalShards,
+        membership);
   }
 
   /** Returns the shards that have every table and take part in changes. */

@@ -1,11 +1,11 @@
 package dev.lockstep.common;
 
-import org.jspecify.annotations.Nullable;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.ShardState;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of the cluster file. It uses {@link #PORT_COUNT} consecutive ports.

@@ -30,7 +30,8 @@ class JsonTest {
 
   @Test
   void omitsDerivedProperties() {
-    var node = new NodeConfig("shard-0", NodeRole.SHARD, "localhost", "127.0.0.1", 1, List.of(0), null);
+    var node =
+        new NodeConfig("shard-0", NodeRole.SHARD, "localhost", "127.0.0.1", 1, List.of(0), null);
     assertThat(Json.toText(node)).doesNotContainIgnoringCase("rpcPort");
     assertThat(Json.fromText(Json.toText(node), NodeConfig.class)).isEqualTo(node);
   }

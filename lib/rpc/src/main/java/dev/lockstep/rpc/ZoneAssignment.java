@@ -16,10 +16,14 @@ public record ZoneAssignment(Map<String, String> zonesByNodeName) {
 
   /** Makes the node of {@code context} apply assignments to its cluster file. */
   public static void registerHandler(NodeContext context, Path clusterPath) {
-    context.rpcServer().register(METHOD, assignment -> {
-      assignment.updateClusterFile(clusterPath);
-      return true;
-    });
+    context
+        .rpcServer()
+        .register(
+            METHOD,
+            assignment -> {
+              assignment.updateClusterFile(clusterPath);
+              return true;
+            });
   }
 
   public void updateClusterFile(Path clusterPath) throws IOException {

@@ -1,19 +1,19 @@
 package dev.lockstep.metadata;
 
-import dev.lockstep.core.failover.ReadHistory;
 import dev.lockstep.client.LeaseAgeReader;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
-import java.util.Map;
 import dev.lockstep.client.SharedRead;
 import dev.lockstep.common.NodeRole;
+import dev.lockstep.core.failover.ReadHistory;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
@@ -49,7 +49,10 @@ final class ReadBarrier {
     this.division = division;
     this.termConfirmation = new TermConfirmation(context);
     // An earlier instance may have answered any replica until now.
-    context.cluster().getNodes(NodeRole.METADATA).forEach(node -> requestNanos.put(node.name(), System.nanoTime()));
+    context
+        .cluster()
+        .getNodes(NodeRole.METADATA)
+        .forEach(node -> requestNanos.put(node.name(), System.nanoTime()));
     context
         .rpcServer()
         .register(
@@ -85,7 +88,8 @@ final class ReadBarrier {
     boolean leader = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term;
     long nowNanos = System.nanoTime();
     Map<String, Long> ageMillis = new HashMap<>();
-    requestNanos.forEach((name, nanos) -> ageMillis.put(name, TimeUnit.NANOSECONDS.toMillis(nowNanos - nanos)));
+    requestNanos.forEach(
+        (name, nanos) -> ageMillis.put(name, TimeUnit.NANOSECONDS.toMillis(nowNanos - nanos)));
     return new ReadHistory(term, leader, ageMillis);
   }
 

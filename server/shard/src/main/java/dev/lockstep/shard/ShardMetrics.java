@@ -1,14 +1,14 @@
 package dev.lockstep.shard;
 
-import dev.lockstep.core.failover.Slowness;
-import dev.lockstep.shard.host.HostMonitor;
-import dev.lockstep.shard.host.DiskStatistics;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.failover.Slowness;
 import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.control.ControlService;
+import dev.lockstep.shard.host.DiskStatistics;
+import dev.lockstep.shard.host.HostMonitor;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.primary.Replication;
 import dev.lockstep.shard.replica.HostedReplicas;
@@ -63,7 +63,8 @@ final class ShardMetrics {
     Metrics.registerGauge(
         context.metrics(),
         "lockstep_host_slow",
-        "1 while the host suspends bulk work for lack of the resource, and 2 while it receives no primary",
+        "1 while the host suspends bulk work for lack of the resource, and 2 while it receives no"
+            + " primary",
         List.of("resource"),
         gauge -> {
           for (Slowness.Resource resource : Slowness.Resource.values()) {

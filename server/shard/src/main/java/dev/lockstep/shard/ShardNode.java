@@ -1,6 +1,5 @@
 package dev.lockstep.shard;
 
-import dev.lockstep.shard.host.HostMonitor;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.rpc.BlockedOperationSource;
@@ -8,6 +7,7 @@ import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.control.ControlService;
 import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.external.ExternalShard;
+import dev.lockstep.shard.host.HostMonitor;
 import dev.lockstep.shard.isolation.BulkIsolation;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
@@ -19,7 +19,11 @@ import java.util.List;
 /** The shard agent: its replicas, and the services that run on those that are primaries. */
 public final class ShardNode {
   private record RunningNode(
-      ControlService control, DataServer dataServer, BulkIsolation isolation, HostMonitor host, AutoCloseable servers)
+      ControlService control,
+      DataServer dataServer,
+      BulkIsolation isolation,
+      HostMonitor host,
+      AutoCloseable servers)
       implements AutoCloseable, BlockedOperationSource {
     @Override
     public List<BlockedOperation> listBlockedOperations() {
@@ -28,7 +32,8 @@ public final class ShardNode {
 
     @Override
     public void close() throws Exception {
-      try (dataServer; host) {
+      try (dataServer;
+          host) {
         isolation.close();
         servers.close();
       }

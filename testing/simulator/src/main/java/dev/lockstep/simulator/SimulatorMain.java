@@ -3,6 +3,7 @@ package dev.lockstep.simulator;
 import dev.lockstep.simulator.build.BuildSimulation;
 import dev.lockstep.simulator.change.ChangeSimulation;
 import dev.lockstep.simulator.failover.FailoverSimulation;
+import dev.lockstep.simulator.failover.SlowHostSimulation;
 import dev.lockstep.simulator.kernel.Scheduler;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -32,6 +33,9 @@ public final class SimulatorMain implements Callable<Integer> {
       names = "--failover",
       description = "Simulate the elections of one shard instead of changes.")
   boolean failover;
+
+  @Option(names = "--slow-hosts", description = "Simulate slow and unreachable primaries.")
+  boolean slowHosts;
 
   @Option(names = "--moves", description = "Let the changes move partitions.")
   boolean moves;
@@ -75,6 +79,8 @@ public final class SimulatorMain implements Callable<Integer> {
       return BuildSimulation::run;
     } else if (addedMoves) {
       return scheduler -> ChangeSimulation.runWithAddedMoves(scheduler, shardCount);
+    } else if (slowHosts) {
+      return SlowHostSimulation::run;
     } else if (groups) {
       return scheduler -> ChangeSimulation.runWithGroups(scheduler, shardCount);
     }

@@ -2,8 +2,8 @@ package dev.lockstep.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.simulator.failover.SlowHostSimulation;
 import dev.lockstep.simulator.failover.FailoverSimulation;
+import dev.lockstep.simulator.failover.SlowHostSimulation;
 import org.junit.jupiter.api.Test;
 
 class FailoverSimulationTest {
@@ -31,7 +31,14 @@ class FailoverSimulationTest {
         .as("replay with bin/simulate --slow-hosts --trace --seed SEED")
         .isEmpty();
     assertThat(summary.counters())
-        .containsKeys("slow primary", "slow disk under bulk work", "overloaded shard", "stolen processors",
-            "saturated machine", "overloaded small disks", "unreachable primary", "cut-off gateway");
+        .containsKeys(
+            "slow primary",
+            "slow disk under bulk work",
+            "overloaded shard",
+            "stolen processors",
+            "saturated machine",
+            "overloaded small disks",
+            "unreachable primary",
+            "cut-off gateway");
   }
 }

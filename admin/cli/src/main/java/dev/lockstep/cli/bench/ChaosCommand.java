@@ -76,7 +76,10 @@ public final class ChaosCommand implements Callable<Integer> {
           "Receives history.json, timeline.svg and logs; a new temporary directory by default.")
   @Nullable Path outputDirectory;
 
-  @Option(names = "--no-resource-faults", description = "Omits starved processors and slow or full disks, which create cgroups and mounts.")
+  @Option(
+      names = "--no-resource-faults",
+      description =
+          "Omits starved processors and slow or full disks, which create cgroups and mounts.")
   boolean omitsResourceFaults;
 
   @Override
@@ -88,7 +91,8 @@ public final class ChaosCommand implements Callable<Integer> {
             outageInterval,
             minChangeCount,
             shardCount,
-            partitionCount == null ? 4 * shardCount : partitionCount, !omitsResourceFaults);
+            partitionCount == null ? 4 * shardCount : partitionCount,
+            !omitsResourceFaults);
     Path directory =
         outputDirectory == null ? Files.createTempDirectory("lockstep-chaos-") : outputDirectory;
     BenchmarkConsole console = new BenchmarkConsole();

@@ -73,7 +73,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
             shard.id());
       }
     }
-    status.zoneViolations().forEach(violation -> System.out.println("zones           " + violation));
+    status
+        .zoneViolations()
+        .forEach(violation -> System.out.println("zones           " + violation));
   }
 
   private static void printUnhealthyReplica(ClusterStatus.Replica replica, long term) {

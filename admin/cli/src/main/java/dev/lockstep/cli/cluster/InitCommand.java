@@ -1,10 +1,10 @@
 package dev.lockstep.cli.cluster;
 
-import dev.lockstep.cluster.ZoneRules;
-import dev.lockstep.cluster.ZonedHost;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cluster.ClusterInitializer;
 import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.cluster.ZoneRules;
+import dev.lockstep.cluster.ZonedHost;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.postgres.external.Fleet;
@@ -27,7 +27,9 @@ final class InitCommand implements Callable<Integer> {
       required = true,
       split = ",",
       paramLabel = "HOST[@ZONE]",
-      description = "The shard hosts; one shard each unless --shards is given. With zones, the cluster survives the loss of any one.")
+      description =
+          "The shard hosts; one shard each unless --shards is given. With zones, the cluster"
+              + " survives the loss of any one.")
   List<String> hosts = List.of();
 
   @Option(

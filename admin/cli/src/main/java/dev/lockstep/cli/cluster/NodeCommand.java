@@ -1,6 +1,5 @@
 package dev.lockstep.cli.cluster;
 
-import dev.lockstep.rpc.ZoneAssignment;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.client.MembershipFollower;
 import dev.lockstep.cluster.LocalNode;
@@ -15,6 +14,7 @@ import dev.lockstep.metadata.MetadataNode;
 import dev.lockstep.rpc.MonitoringServer;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.NodeRelocation;
+import dev.lockstep.rpc.ZoneAssignment;
 import dev.lockstep.shard.ShardNode;
 import java.nio.file.Path;
 import java.util.ArrayList;

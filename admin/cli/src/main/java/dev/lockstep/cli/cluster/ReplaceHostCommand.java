@@ -1,10 +1,10 @@
 package dev.lockstep.cli.cluster;
 
-import dev.lockstep.cluster.ZonedHost;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cli.option.JsonOption;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.HostReplacement;
+import dev.lockstep.cluster.ZonedHost;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -42,21 +42,27 @@ final class ReplaceHostCommand implements Callable<Integer> {
       description = "The first port on NEW_HOST; the nodes keep their ports by default.")
   @Nullable Integer basePort;
 
-  @Option(names = "--ignore-zones", description = "Permits a move after which the loss of one zone causes an outage.")
+  @Option(
+      names = "--ignore-zones",
+      description = "Permits a move after which the loss of one zone causes an outage.")
   boolean ignoresZones;
 
   @Override
   public Integer call() throws Exception {
     try (ClusterConnection connection = cluster.openConnection()) {
       HostReplacement.Report report =
-          new HostReplacement(connection).replaceHost(oldHost, ZonedHost.parse(newHost), nodeNames, basePort, ignoresZones);
+          new HostReplacement(connection)
+              .replaceHost(oldHost, ZonedHost.parse(newHost), nodeNames, basePort, ignoresZones);
       output.printReport(report, this::printText);
       return report.unnotifiedNodes().isEmpty() ? 0 : 1;
     }
   }
 
   private void printText(HostReplacement.Report report) {
-    System.out.println("Copy the output of cluster export-host to " + ZonedHost.parse(newHost).host() + ", and run there:");
+    System.out.println(
+        "Copy the output of cluster export-host to "
+            + ZonedHost.parse(newHost).host()
+            + ", and run there:");
     report.movedNodes().forEach(node -> System.out.println("  lockstep node run " + node.name()));
     report
         .unnotifiedNodes()

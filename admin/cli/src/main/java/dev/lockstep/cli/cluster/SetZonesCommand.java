@@ -29,7 +29,11 @@ final class SetZonesCommand implements Callable<Integer> {
 
   @Mixin ClusterOption cluster = new ClusterOption();
 
-  @Parameters(paramLabel = "HOST@ZONE", arity = "1..*", split = ",", description = "On a local cluster, NODE@ZONE.")
+  @Parameters(
+      paramLabel = "HOST@ZONE",
+      arity = "1..*",
+      split = ",",
+      description = "On a local cluster, NODE@ZONE.")
   List<String> hosts = List.of();
 
   @Override
@@ -40,8 +44,12 @@ final class SetZonesCommand implements Callable<Integer> {
       ZoneAssignment assignment = createAssignment(nodes);
       assignment.updateClusterFile(connection.directory());
       Set<String> informedNames =
-          connection.rpcClient().collectRepliesByNode(nodes, ZoneAssignment.METHOD, assignment, CALL_TIMEOUT).keySet();
-      ZoneRules.listViolations(ClusterConfig.readFile(connection.directory())).forEach(System.out::println);
+          connection
+              .rpcClient()
+              .collectRepliesByNode(nodes, ZoneAssignment.METHOD, assignment, CALL_TIMEOUT)
+              .keySet();
+      ZoneRules.listViolations(ClusterConfig.readFile(connection.directory()))
+          .forEach(System.out::println);
       nodes.stream()
           .filter(node -> !informedNames.contains(node.name()))
           .forEach(node -> System.out.println(node.name() + " was not informed"));
@@ -54,7 +62,10 @@ final class SetZonesCommand implements Callable<Integer> {
     for (ZonedHost entry : ZonedHost.parseAll(hosts)) {
       List<NodeConfig> selected =
           nodes.stream()
-              .filter(node -> node.host().equals(entry.host()) || (node.isLoopbackOnly() && node.name().equals(entry.host())))
+              .filter(
+                  node ->
+                      node.host().equals(entry.host())
+                          || (node.isLoopbackOnly() && node.name().equals(entry.host())))
               .toList();
       if (entry.zone() == null) {
         throw new IllegalArgumentException(entry + " has no zone: write " + entry + "@ZONE");
@@ -64,7 +75,8 @@ final class SetZonesCommand implements Callable<Integer> {
       for (NodeConfig node : selected) {
         String previous = zonesByNodeName.put(node.name(), entry.zone());
         if (previous != null && !previous.equals(entry.zone())) {
-          throw new IllegalArgumentException("%s cannot be in both %s and %s".formatted(node.name(), previous, entry.zone()));
+          throw new IllegalArgumentException(
+              "%s cannot be in both %s and %s".formatted(node.name(), previous, entry.zone()));
         }
       }
     }

@@ -29,7 +29,10 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--gateways", paramLabel = "N", description = "Gateways.")
   int gatewayCount = 2;
 
-  @Option(names = "--zones", paramLabel = "N", description = "Divides the nodes among N zones, at least 3.")
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Divides the nodes among N zones, at least 3.")
   @Nullable Integer zoneCount;
 
   @Option(
@@ -49,8 +52,10 @@ final class UpCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "--shards is " + shape.shardCount + ", but the existing cluster has " + shardCount);
       }
-      if (zoneCount != null && connection.config().nodes().stream().allMatch(node -> node.zone() == null)) {
-        throw new IllegalArgumentException("the existing cluster has no zones; see cluster set-zones");
+      if (zoneCount != null
+          && connection.config().nodes().stream().allMatch(node -> node.zone() == null)) {
+        throw new IllegalArgumentException(
+            "the existing cluster has no zones; see cluster set-zones");
       }
       new LocalCluster(connection).start(System.err::println);
       connection.getOperatorEndpoints().forEach(System.out::println);

@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.membership;
 
-import dev.lockstep.cluster.ZonedHost;
 import dev.lockstep.cluster.CertificateAuthority;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterInitializer;
@@ -8,6 +7,7 @@ import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.LocalCluster;
 import dev.lockstep.cluster.NodeReadiness;
 import dev.lockstep.cluster.PortReservation;
+import dev.lockstep.cluster.ZonedHost;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
@@ -67,9 +67,13 @@ public final class ShardAddition {
     List<String> shardHosts =
         hosts.isEmpty()
             ? presentHosts.stream().map(ZonedHost::toString).toList()
-            : ClusterLayout.resolveZones(hosts, config.nodes().stream().map(ZonedHost::ofNode).toList());
+            : ClusterLayout.resolveZones(
+                hosts, config.nodes().stream().map(ZonedHost::ofNode).toList());
     ZonedHost.checkZonesComplete(
-        Stream.concat(presentHosts.stream().filter(host -> host.zone() != null), shardHosts.stream().map(ZonedHost::parse)).toList());
+        Stream.concat(
+                presentHosts.stream().filter(host -> host.zone() != null),
+                shardHosts.stream().map(ZonedHost::parse))
+            .toList());
     int replicaCount = config.getReplicas(0).size();
     if (presentHosts.size() > 1) {
       ClusterLayout.checkHostCount(shardHosts, replicaCount);
@@ -116,7 +120,8 @@ public final class ShardAddition {
                             node.host(),
                             node.listenAddress(),
                             node.basePort(),
-                            node.shardIds(), node.zone()))
+                            node.shardIds(),
+                            node.zone()))
                 .toList()));
   }
 

@@ -1,13 +1,13 @@
 package dev.lockstep.coordinator.failover;
 
-import dev.lockstep.common.NodeRole;
-import dev.lockstep.common.NodeConfig;
-import dev.lockstep.core.failover.GatewayProbe;
 import dev.lockstep.client.GatewayMethods;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.ReplicaMethods;
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.failover.FailoverPlanner;
+import dev.lockstep.core.failover.GatewayProbe;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.Query;
@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link FailoverPlanner} while this coordinator holds the lease or expects to. The planner is confined to
- * one thread that never blocks on the network: replies reach it through a queue.
+ * Runs a {@link FailoverPlanner} while this coordinator holds the lease or expects to. The planner
+ * is confined to one thread that never blocks on the network: replies reach it through a queue.
  */
 public final class FailoverDriver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FailoverDriver.class);
@@ -131,7 +131,9 @@ public final class FailoverDriver implements AutoCloseable {
               .thenAccept(
                   response ->
                       replies.add(
-                          () -> planner.recordGatewayResponse(gateway.name(), gateways.size(), response, readClockMillis())));
+                          () ->
+                              planner.recordGatewayResponse(
+                                  gateway.name(), gateways.size(), response, readClockMillis())));
     }
   }
 
@@ -143,6 +145,8 @@ public final class FailoverDriver implements AutoCloseable {
     commands.forEach(command -> LOG.info("epoch={} {}", epoch, command));
     if (nowMillis >= nextRefreshMillis) {
       nextRefreshMillis = nowMillis + REFRESH_INTERVAL_MILLIS;
+      // Metadata replicas can fail together with primaries.
+      metadata.checkReplicas();
       List<PlacementCommand.ReplicatedPosition> positions =
           planner.collectAdvancedPositions(nowMillis);
       if (epoch != 0 && !positions.isEmpty()) {

@@ -37,24 +37,29 @@ final class NodeChecker {
   GatewayProbe.Response handleProbe(GatewayProbe probe, Set<String> silentNames) {
     Set<String> names = new HashSet<>(probe.nodeNames());
     names.addAll(silentNames);
-    reachability.entrySet().removeIf(result -> result.getValue() && !names.contains(result.getKey()));
+    reachability
+        .entrySet()
+        .removeIf(result -> result.getValue() && !names.contains(result.getKey()));
     names.addAll(reachability.keySet());
     for (NodeConfig node : context.cluster().nodes()) {
       if (names.contains(node.name()) && pendingNames.add(node.name())) {
         Thread.startVirtualThread(() -> checkNode(node));
       }
     }
-    Set<String> knownNames = context.cluster().nodes().stream().map(NodeConfig::name).collect(Collectors.toSet());
+    Set<String> knownNames =
+        context.cluster().nodes().stream().map(NodeConfig::name).collect(Collectors.toSet());
     reachability.keySet().retainAll(knownNames);
     return new GatewayProbe.Response(Map.copyOf(reachability));
   }
 
   private void checkNode(NodeConfig node) {
     try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(node.host(), node.getDataPort()), (int) TIMEOUT.toMillis());
+      socket.connect(
+          new InetSocketAddress(node.host(), node.getDataPort()), (int) TIMEOUT.toMillis());
       socket.setSoTimeout((int) TIMEOUT.toMillis());
       var factory = context.credentials().getSslContext().getSocketFactory();
-      ((SSLSocket) factory.createSocket(socket, node.name(), node.getDataPort(), true)).startHandshake();
+      ((SSLSocket) factory.createSocket(socket, node.name(), node.getDataPort(), true))
+          .startHandshake();
       reachability.put(node.name(), true);
     } catch (IOException failure) {
       LOG.debug("cannot reach the data port of {}", node.name(), failure);

@@ -57,7 +57,8 @@ final class StandbyGrants {
                 isolation.renewReplayLease(shardId);
               }
               return new Reply(
-                  localScheduler.requestGrant(demand, false).limitTo(getLocalLimit()), localScheduler.getWritesPerSecond());
+                  localScheduler.requestGrant(demand, false).limitTo(getLocalLimit()),
+                  localScheduler.getWritesPerSecond());
             });
   }
 

@@ -1,6 +1,5 @@
 package dev.lockstep.shard.data;
 
-import java.util.HashMap;
 import dev.lockstep.client.BackupMethods;
 import dev.lockstep.client.DropVote;
 import dev.lockstep.client.SequenceMethods;
@@ -33,6 +32,7 @@ import java.net.Socket;
 import java.security.cert.Certificate;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -156,7 +156,10 @@ public final class DataServer implements AutoCloseable {
   /** Returns, by shard id, the median latency of the recent writes that this node has served. */
   public Map<Integer, Long> readWriteDelayMillis() {
     Map<Integer, Long> delays = new HashMap<>();
-    services.forEach((shardId, service) -> delays.put(shardId, service.getResources().getLatencyMonitor().getRecentMedianMillis()));
+    services.forEach(
+        (shardId, service) ->
+            delays.put(
+                shardId, service.getResources().getLatencyMonitor().getRecentMedianMillis()));
     return delays;
   }
 

@@ -12,7 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Measures the throughput of a disk, and the time to overwrite and flush one block. Not thread-safe. */
+/**
+ * Measures the throughput of a disk, and the time to overwrite and flush one block. Not
+ * thread-safe.
+ */
 final class DiskSampler {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSampler.class);
   private static final int BLOCK_BYTES = 8192;

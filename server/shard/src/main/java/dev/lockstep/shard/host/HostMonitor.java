@@ -103,7 +103,8 @@ public final class HostMonitor implements AutoCloseable {
     Slowness.Resource resource = state.findDueTest(readClockMillis()).orElse(null);
     if (resource == Slowness.Resource.PROCESSORS) {
       int threadCount = Math.min(MAX_TEST_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
-      state.recordProcessorTest(CapacityTests.measureCores(threadCount), threadCount, readClockMillis());
+      state.recordProcessorTest(
+          CapacityTests.measureCores(threadCount), threadCount, readClockMillis());
     } else if (resource == Slowness.Resource.DISK) {
       state.recordDiskTest(measureDisk(), readClockMillis());
     }

@@ -5,7 +5,11 @@ import dev.lockstep.core.failover.HostLoad;
 import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.shard.isolation.ProcessSample;
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,6 +23,8 @@ final class ProcessorSampler {
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
+  private static final long NANOS_PER_TICK = 10_000_000;
+
   private record Times(long runningNanos, long waitingNanos) {}
 
   private final Collection<PostgresServer> servers;
@@ -28,6 +34,7 @@ final class ProcessorSampler {
   /** Empty unless the agent was queueing, because a server has hundreds of processes. */
   private Map<Integer, Times> serverTimes = Map.of();
 
+  private long idleNanos = readIdleNanos();
   private long sampleNanos = System.nanoTime();
 
   ProcessorSampler(Collection<PostgresServer> servers) {
@@ -44,19 +51,39 @@ final class ProcessorSampler {
     Times agent = sumIncrease(threadTimes, currentThreads);
     double waitingThreads = agent.waitingNanos() / elapsedNanos;
     double runningThreads = agent.runningNanos() / elapsedNanos;
-    Map<Integer, Times> currentServers = waitingThreads > runningThreads ? readServerTimes() : Map.of();
+    Map<Integer, Times> currentServers =
+        waitingThreads > runningThreads ? readServerTimes() : Map.of();
     int processorCount = Runtime.getRuntime().availableProcessors();
     double usedCores =
         serverTimes.isEmpty() || currentServers.isEmpty()
             ? processorCount
-            : runningThreads + sumIncrease(serverTimes, currentServers).runningNanos() / elapsedNanos;
+            : runningThreads
+                + sumIncrease(serverTimes, currentServers).runningNanos() / elapsedNanos;
     double cpuLoad = SYSTEM.getCpuLoad();
-    idleCores.addValue(cpuLoad >= 0 ? processorCount * (1 - cpuLoad) : 0);
+    long currentIdleNanos = readIdleNanos();
+    // A container's unused quota is no offer while others saturate its machine.
+    idleCores.addValue(
+        Math.min(
+            cpuLoad >= 0 ? processorCount * (1 - cpuLoad) : 0,
+            (currentIdleNanos - idleNanos) / elapsedNanos));
+    idleNanos = currentIdleNanos;
     threadTimes = currentThreads;
     serverTimes = currentServers;
     sampleNanos = nowNanos;
     return new HostLoad.Processors(
         processorCount, waitingThreads, runningThreads, usedCores, idleCores.summarize().getMin());
+  }
+
+  /**
+   * Returns the time since boot in which the machine's processors were idle or waited for a disk.
+   */
+  private static long readIdleNanos() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
+      String[] fields = lines.findFirst().orElseThrow().split(" +", -1);
+      return NANOS_PER_TICK * (Long.parseLong(fields[4]) + Long.parseLong(fields[5]));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private static Times sumIncrease(Map<Integer, Times> previous, Map<Integer, Times> current) {
@@ -72,7 +99,9 @@ final class ProcessorSampler {
 
   private static Map<Integer, Times> readThreadTimes() {
     return readTimes(
-        Stream.ofNullable(new File("/proc/self/task").list()).flatMap(Stream::of).map(Integer::valueOf));
+        Stream.ofNullable(new File("/proc/self/task").list())
+            .flatMap(Stream::of)
+            .map(Integer::valueOf));
   }
 
   private Map<Integer, Times> readServerTimes() {

@@ -2,7 +2,6 @@ package dev.lockstep.shard.isolation;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.BooleanSupplier;
 import dev.lockstep.postgres.change.throttle.BackendIsolation;
 import dev.lockstep.postgres.server.PostgresServer;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -168,7 +168,9 @@ public final class BulkIsolation implements AutoCloseable {
       if (gate == null) {
         gate = new FlushGate(createProbe(), cgroup, this::isSuspended);
       }
-      adjustPriority(guard.pollStarved(elapsedMillis, runnableCount, usedMillis) && !isSuspended(), runnableCount);
+      adjustPriority(
+          guard.pollStarved(elapsedMillis, runnableCount, usedMillis) && !isSuspended(),
+          runnableCount);
     }
   }
 

@@ -55,7 +55,9 @@ final class FreezePolicy {
     return updateFrozen(nowNanos, outstandingNanos > computeThresholdNanos(usualNanos));
   }
 
-  /** Replaces {@link #pollFrozen} while the work is suspended: it runs only to release its locks. */
+  /**
+   * Replaces {@link #pollFrozen} while the work is suspended: it runs only to release its locks.
+   */
   boolean pollSuspended(long nowNanos) {
     lastNanos = nowNanos;
     return updateFrozen(nowNanos, true);

@@ -1,6 +1,5 @@
 package dev.lockstep.shard.replica;
 
-import dev.lockstep.shard.host.HostMonitor;
 import com.sun.management.OperatingSystemMXBean;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ReplicaMethods;
@@ -18,6 +17,7 @@ import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.Passwords;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.rpc.RevocationList;
+import dev.lockstep.shard.host.HostMonitor;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -81,7 +81,8 @@ final class PrimaryRole extends ReplicaRole {
     try (session;
         PrivilegeMigration migration = new PrivilegeMigration(environment)) {
       // The metadata's answers about the leases arrive during the promotion.
-      EarlierLeases leases = elected ? new EarlierLeases(environment.cluster(), placement, termObservedNanos) : null;
+      EarlierLeases leases =
+          elected ? new EarlierLeases(environment.cluster(), placement, termObservedNanos) : null;
       startServer();
       environment.fingerprint().storeFingerprint();
       session.assignPasswords();

@@ -33,7 +33,8 @@ class ChaosCommandTest {
 
   private static JsonNode runChaos(String... options) throws Exception {
     List<String> arguments =
-        Stream.concat(Stream.of("chaos", "--json", "--no-resource-faults"), Stream.of(options)).toList();
+        Stream.concat(Stream.of("chaos", "--json", "--no-resource-faults"), Stream.of(options))
+            .toList();
     CommandOutput output =
         CommandOutput.runProcess(JvmOptions.createProcessBuilder(List.of(), arguments));
     assertThat(output.exitCode()).as("%s", output).isZero();

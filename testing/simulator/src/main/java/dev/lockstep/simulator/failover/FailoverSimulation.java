@@ -2,7 +2,6 @@ package dev.lockstep.simulator.failover;
 
 import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
 
-import java.util.Set;
 import dev.lockstep.core.metadata.MetadataStateMachine;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.Query;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,16 +1,16 @@
 package dev.lockstep.simulator.failover;
 
-import dev.lockstep.core.failover.GatewayProbe;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
 import dev.lockstep.core.failover.FailoverPlanner;
+import dev.lockstep.core.failover.GatewayProbe;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.model.Topology;
 import dev.lockstep.simulator.kernel.SimulatedNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Runs the production {@link FailoverPlanner} over the simulated network. */
 final class SimulatedFailoverDriver extends SimulatedNode {
@@ -61,7 +61,11 @@ final class SimulatedFailoverDriver extends SimulatedNode {
       Map<String, Boolean> reachability = new HashMap<>();
       planner.buildGatewayProbe().nodeNames().forEach(name -> reachability.put(name, true));
       gateways.get(index).forEach(name -> reachability.put(name, false));
-      planner.recordGatewayResponse("gateway-" + index, gateways.size(), new GatewayProbe.Response(reachability), getMonotonicMillis());
+      planner.recordGatewayResponse(
+          "gateway-" + index,
+          gateways.size(),
+          new GatewayProbe.Response(reachability),
+          getMonotonicMillis());
     }
   }
 

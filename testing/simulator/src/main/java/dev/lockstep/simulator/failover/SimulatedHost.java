@@ -8,7 +8,10 @@ import dev.lockstep.core.failover.Slowness;
 import dev.lockstep.simulator.kernel.Scheduler;
 import java.util.Map;
 
-/** A queueing model of a host with eight processors, which runs the production {@link SlowHostState}. */
+/**
+ * A queueing model of a host with eight processors, which runs the production {@link
+ * SlowHostState}.
+ */
 final class SimulatedHost {
   static final int PROCESSOR_COUNT = 8;
   static final double DISK_BYTES_PER_SECOND = 400 << 20;

@@ -93,8 +93,12 @@ final class SimulatedReplica extends SimulatedNode {
                 0,
                 null,
                 new ReplicaStatus.Disk(0, diskVerified))),
-        false, false, List.of(),
-        host == null ? null : host.handleProbe(probe, state == ReplicaState.PRIMARY, getMonotonicMillis()));
+        false,
+        false,
+        List.of(),
+        host == null
+            ? null
+            : host.handleProbe(probe, state == ReplicaState.PRIMARY, getMonotonicMillis()));
   }
 
   private void readPlacement() {

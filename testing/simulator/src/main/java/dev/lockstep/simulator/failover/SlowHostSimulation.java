@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Runs one scenario of slow, overloaded or unreachable hosts on a {@link FailoverSimulation}. A slow
- * or unreachable primary must be replaced once and in time, and no other primary at all.
+ * Runs one scenario of slow, overloaded or unreachable hosts on a {@link FailoverSimulation}. A
+ * slow or unreachable primary must be replaced once and in time, and no other primary at all.
  */
 public final class SlowHostSimulation {
   private static final long OBSERVATION_MILLIS = 240_000;

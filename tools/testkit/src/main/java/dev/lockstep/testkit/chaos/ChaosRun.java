@@ -97,8 +97,7 @@ public final class ChaosRun {
         resources.enableFaults(injector.listNodes(NodeRole.SHARD).subList(0, REPLICA_COUNT), log);
       }
       cluster.start();
-      History history =
-          new ChaosRun(settings, injector, log).runPhases();
+      History history = new ChaosRun(settings, injector, log).runPhases();
       copyPostgresLogs(cluster, logDirectory);
       return history;
     }

@@ -95,10 +95,13 @@ record FaultSchedule(
     List<LocalNode> group = groups.get(random.nextInt(groups.size()));
     NodeRole role = group.getFirst().config().role();
     List<FaultKind> kinds =
-        Stream.of(FaultKind.values()).filter(kind -> kind.appliesTo(role) && injector.resources().isEnabled(kind)).toList();
+        Stream.of(FaultKind.values())
+            .filter(kind -> kind.appliesTo(role) && injector.resources().isEnabled(kind))
+            .toList();
     FaultKind kind = kinds.get(random.nextInt(kinds.size()));
     List<LocalNode> nodes = selectNodes(group, kind);
-    Duration duration = selectDuration().plus(kind.limitsResource() ? HANDOVER_DURATION : Duration.ZERO);
+    Duration duration =
+        selectDuration().plus(kind.limitsResource() ? HANDOVER_DURATION : Duration.ZERO);
     injectFault(
         kind, group, nodes, "for " + duration.toMillis() + " ms", () -> Thread.sleep(duration));
   }

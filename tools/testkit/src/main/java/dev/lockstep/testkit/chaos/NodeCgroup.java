@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** A cgroup of version 1 or 2, below that of this process, which limits one node until it is closed. */
+/**
+ * A cgroup of version 1 or 2, below that of this process, which limits one node until it is closed.
+ */
 final class NodeCgroup implements AutoCloseable {
   private static final Path ROOT = Path.of("/sys/fs/cgroup");
   private static final AtomicInteger NEXT_NUMBER = new AtomicInteger();
@@ -24,7 +26,11 @@ final class NodeCgroup implements AutoCloseable {
     parent = locateParent(controller);
     directory =
         Files.createDirectory(
-            parent.resolve("lockstep-chaos-" + ProcessHandle.current().pid() + "-" + NEXT_NUMBER.incrementAndGet()));
+            parent.resolve(
+                "lockstep-chaos-"
+                    + ProcessHandle.current().pid()
+                    + "-"
+                    + NEXT_NUMBER.incrementAndGet()));
   }
 
   /** Limits {@code node} to 0.2 processors. */
@@ -46,10 +52,14 @@ final class NodeCgroup implements AutoCloseable {
         node,
         "blkio",
         isUnified()
-            ? List.of(new Limit("io.max", device + " wbps=" + DISK_BYTES_PER_SECOND + " wiops=" + DISK_WRITES_PER_SECOND))
+            ? List.of(
+                new Limit(
+                    "io.max",
+                    device + " wbps=" + DISK_BYTES_PER_SECOND + " wiops=" + DISK_WRITES_PER_SECOND))
             : List.of(
                 new Limit("blkio.throttle.write_bps_device", device + " " + DISK_BYTES_PER_SECOND),
-                new Limit("blkio.throttle.write_iops_device", device + " " + DISK_WRITES_PER_SECOND)));
+                new Limit(
+                    "blkio.throttle.write_iops_device", device + " " + DISK_WRITES_PER_SECOND)));
   }
 
   private record Limit(String fileName, String value) {}
@@ -92,7 +102,8 @@ final class NodeCgroup implements AutoCloseable {
         .filter(fields -> List.of(fields[1].split(",", -1)).contains(name))
         .map(fields -> Path.of(ROOT.toString(), name, fields[2]))
         .findFirst()
-        .orElseThrow(() -> new IOException("this process is in no cgroup of the controller " + controller));
+        .orElseThrow(
+            () -> new IOException("this process is in no cgroup of the controller " + controller));
   }
 
   /** Repeats the removal, because a member can fork or be exiting meanwhile. */

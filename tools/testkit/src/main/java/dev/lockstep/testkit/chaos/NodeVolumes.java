@@ -29,7 +29,12 @@ final class NodeVolumes implements AutoCloseable {
     try {
       runCommand("mkfs.ext4", "-q", "-m0", "-N500000", "-Jsize=64", image.toString(), "32G");
       Files.move(directory, previous);
-      runCommand("mount", "-o", "loop,noinit_itable", image.toString(), Files.createDirectory(directory).toString());
+      runCommand(
+          "mount",
+          "-o",
+          "loop,noinit_itable",
+          image.toString(),
+          Files.createDirectory(directory).toString());
       mountedNodes.add(node);
     } finally {
       // The loop device keeps the file until it is unmounted.
@@ -47,11 +52,13 @@ final class NodeVolumes implements AutoCloseable {
   }
 
   /** Leaves the volumes of {@code nodes} no free space during {@code period}. */
-  void fillVolumes(List<LocalNode> nodes, FaultPeriod period) throws IOException, InterruptedException {
+  void fillVolumes(List<LocalNode> nodes, FaultPeriod period)
+      throws IOException, InterruptedException {
     try {
       for (LocalNode node : nodes) {
         // The allocation fails once the volume is full, and keeps the blocks that it has received.
-        runCommand("sh", "-c", "fallocate -l 32G \"$0\"; test -s \"$0\"", getFiller(node).toString());
+        runCommand(
+            "sh", "-c", "fallocate -l 32G \"$0\"; test -s \"$0\"", getFiller(node).toString());
       }
       period.waitForEnd();
     } finally {

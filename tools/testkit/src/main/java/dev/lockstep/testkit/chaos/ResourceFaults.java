@@ -32,7 +32,10 @@ final class ResourceFaults implements AutoCloseable {
 
   /** Tries each fault on {@code nodes}, which have not started yet and keep their volumes. */
   void enableFaults(List<LocalNode> nodes, Consumer<String> log) throws InterruptedException {
-    tryFault(FaultKind.STARVE_PROCESSORS, log, () -> injectFault(FaultKind.STARVE_PROCESSORS, nodes, () -> {}));
+    tryFault(
+        FaultKind.STARVE_PROCESSORS,
+        log,
+        () -> injectFault(FaultKind.STARVE_PROCESSORS, nodes, () -> {}));
     tryFault(
         FaultKind.FILL_DISK,
         log,
@@ -47,12 +50,16 @@ final class ResourceFaults implements AutoCloseable {
     }
   }
 
-  private void tryFault(FaultKind kind, Consumer<String> log, ChaosTask trial) throws InterruptedException {
+  private void tryFault(FaultKind kind, Consumer<String> log, ChaosTask trial)
+      throws InterruptedException {
     try {
       trial.run();
       enabledKinds.add(kind);
     } catch (IOException failure) {
-      log.accept("this machine does not permit %s%s: %s".formatted(kind, kind == FaultKind.FILL_DISK ? " or " + FaultKind.SLOW_DISK : "", failure));
+      log.accept(
+          "this machine does not permit %s%s: %s"
+              .formatted(
+                  kind, kind == FaultKind.FILL_DISK ? " or " + FaultKind.SLOW_DISK : "", failure));
     }
   }
 
@@ -72,7 +79,9 @@ final class ResourceFaults implements AutoCloseable {
         volumes.mountVolume(node);
         cluster.startNodes(List.of(node));
         // The schedule reports a node that does not recover.
-        var _ = new NodeReadiness(cluster.connection()).waitUntilReady(List.of(node.config()), RESTART_TIMEOUT);
+        var _ =
+            new NodeReadiness(cluster.connection())
+                .waitUntilReady(List.of(node.config()), RESTART_TIMEOUT);
       }
     }
     if (kind == FaultKind.FILL_DISK) {
