@@ -7,12 +7,14 @@ import dev.lockstep.postgres.server.ExtensionFlusher;
 import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcMethod;
+import dev.lockstep.shard.replica.WalBudget.Schedule;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
@@ -24,10 +26,15 @@ final class CheckpointTuner implements AutoCloseable {
   /** A standby needs its primary's limit, or it would not recycle enough WAL segments. */
   record WriteRate(int shardId, double writesPerSecond) {}
 
+  record ReplayRate(int shardId, double bytesPerSecond) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointTuner.class);
   private static final RpcMethod<WriteRate, Boolean> REPORT_WRITE_RATE =
       new RpcMethod<>("ReportWriteRate", WriteRate.class, Boolean.class, Set.of(NodeRole.SHARD));
+  private static final RpcMethod<ReplayRate, Boolean> REPORT_REPLAY_RATE =
+      new RpcMethod<>("ReportReplayRate", ReplayRate.class, Boolean.class, Set.of(NodeRole.SHARD));
   private static final Duration INTERVAL = Duration.ofSeconds(2);
+  private static final Duration REPLAY_SAMPLE_INTERVAL = Duration.ofSeconds(30);
 
   /** A smaller relative change is not worth a reload, which signals every backend. */
   private static final double MIN_RELATIVE_CHANGE = 0.05;
@@ -37,7 +44,7 @@ final class CheckpointTuner implements AutoCloseable {
   private final IntToDoubleFunction localWriteRates;
   private final long equalShareBytes;
   private final WalBudget budget;
-  private final Map<Integer, Long> appliedLimitBytes = new HashMap<>();
+  private final Map<Integer, Schedule> appliedSchedules = new HashMap<>();
   private final List<PeriodicTask> tasks = new ArrayList<>();
 
   /**
@@ -61,7 +68,15 @@ final class CheckpointTuner implements AutoCloseable {
 
   void start() {
     context.rpcServer().register(REPORT_WRITE_RATE, this::recordRate);
-    for (PostgresServer server : servers.values()) {
+    context.rpcServer().register(REPORT_REPLAY_RATE, this::recordReplayRate);
+    for (Map.Entry<Integer, PostgresServer> entry : servers.entrySet()) {
+      PostgresServer server = entry.getValue();
+      ReplayMeter meter = new ReplayMeter(server);
+      tasks.add(
+          new PeriodicTask(
+              "measuring the replay",
+              REPLAY_SAMPLE_INTERVAL,
+              () -> reportReplayRate(entry.getKey(), meter)));
       var flusher = new ExtensionFlusher(server.getDataDirectory(), server::readCheckpointerBytes);
       tasks.add(
           new PeriodicTask(
@@ -79,6 +94,11 @@ final class CheckpointTuner implements AutoCloseable {
     return true;
   }
 
+  private boolean recordReplayRate(ReplayRate rate) {
+    budget.recordReplayRate(rate.shardId(), rate.bytesPerSecond());
+    return true;
+  }
+
   private void updateLimits() throws IOException {
     servers.keySet().forEach(this::reportRate);
     Map<Integer, Long> walBytes = new HashMap<>();
@@ -86,32 +106,57 @@ final class CheckpointTuner implements AutoCloseable {
         (shardId, server) -> walBytes.put(shardId, server.getWalDirectory().measureBytes()));
     for (Map.Entry<Integer, PostgresServer> entry : servers.entrySet()) {
       int shardId = entry.getKey();
-      long limitBytes =
-          budget.computeLimitBytes(
+      Schedule schedule =
+          budget.computeSchedule(
               shardId, walBytes, entry.getValue().getFreeDiskBytes(), System.nanoTime());
-      long appliedBytes = appliedLimitBytes.getOrDefault(shardId, equalShareBytes);
-      if (Math.abs(limitBytes - appliedBytes) > MIN_RELATIVE_CHANGE * appliedBytes) {
-        applyLimit(shardId, entry.getValue(), limitBytes);
+      Schedule applied =
+          appliedSchedules.getOrDefault(
+              shardId, new Schedule(equalShareBytes, WalBudget.MIN_COMPLETION_TARGET));
+      if (differs(schedule.maxWalBytes(), applied.maxWalBytes())
+          || differs(1 + schedule.completionTarget(), 1 + applied.completionTarget())) {
+        applySchedule(shardId, entry.getValue(), schedule);
       }
     }
+  }
+
+  private static boolean differs(double value, double appliedValue) {
+    return Math.abs(value - appliedValue) > MIN_RELATIVE_CHANGE * appliedValue;
   }
 
   private void reportRate(int shardId) {
     WriteRate rate = new WriteRate(shardId, localWriteRates.applyAsDouble(shardId));
     if (rate.writesPerSecond() > WalBudget.QUIET_WRITES_PER_SECOND) {
-      for (NodeConfig node : context.cluster().getReplicas(shardId)) {
-        var _ = context.rpcClient().callAsync(node.name(), REPORT_WRITE_RATE, rate, INTERVAL);
-      }
+      notifyReplicas(shardId, REPORT_WRITE_RATE, rate);
     }
   }
 
-  private void applyLimit(int shardId, PostgresServer server, long limitBytes) throws IOException {
-    server.overrideSettings(Map.of("max_wal_size", (limitBytes >> 20) + "MB"));
+  private void reportReplayRate(int shardId, ReplayMeter meter) {
+    meter
+        .measureRate()
+        .ifPresent(
+            rate -> notifyReplicas(shardId, REPORT_REPLAY_RATE, new ReplayRate(shardId, rate)));
+  }
+
+  private <T> void notifyReplicas(int shardId, RpcMethod<T, Boolean> method, T report) {
+    for (NodeConfig node : context.cluster().getReplicas(shardId)) {
+      var _ = context.rpcClient().callAsync(node.name(), method, report, INTERVAL);
+    }
+  }
+
+  private void applySchedule(int shardId, PostgresServer server, Schedule schedule)
+      throws IOException {
+    Map<String, String> settings =
+        Map.of(
+            "max_wal_size",
+            (schedule.maxWalBytes() >> 20) + "MB",
+            "checkpoint_completion_target",
+            String.format(Locale.ROOT, "%.2f", schedule.completionTarget()));
+    server.overrideSettings(settings);
     // Unlike SIGHUP, a query cannot terminate a postmaster that is just starting.
     try (AdminSession session = new AdminSession(server, INTERVAL)) {
       session.execute("SELECT pg_reload_conf()");
-      appliedLimitBytes.put(shardId, limitBytes);
-      LOG.info("shard={} max_wal_size is {} MiB", shardId, limitBytes >> 20);
+      appliedSchedules.put(shardId, schedule);
+      LOG.info("shard={} applied {}", shardId, settings);
     } catch (SQLException failure) {
       LOG.debug("shard={} cannot reload max_wal_size", shardId, failure);
     }

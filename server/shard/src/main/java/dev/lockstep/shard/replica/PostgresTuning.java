@@ -66,8 +66,7 @@ public record PostgresTuning(
     // After a checkpoint, almost every insert logs the image of an index page.
     settings.put("wal_compression", "lz4");
     settings.put("checkpoint_timeout", "15min");
-    // A checkpoint starts after max_wal_size / (1 + this value) of WAL.
-    settings.put("checkpoint_completion_target", "0.25");
+    settings.put("checkpoint_completion_target", Double.toString(WalBudget.MIN_COMPLETION_TARGET));
     // With hundreds of servers on one disk, the additional flushes would delay each other.
     if (machine.serverCount() <= DENSE_SERVER_COUNT) {
       // Dirty pages that accumulate in the kernel delay a later WAL flush.

@@ -1,6 +1,7 @@
 package dev.lockstep.shard.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -45,6 +46,31 @@ class WalBudgetTest {
     freeDiskBytes = 6500;
     budget.recordRate(1, 56_000, 0);
     assertThat(computeLimits(0).get(1)).isEqualTo(4200);
+  }
+
+  @Test
+  void prolongsABusyCheckpointAtTheSameDistanceWhileSpaceIsSpare() {
+    WalBudget single = new WalBudget(1000);
+    assertThat(single.computeSchedule(0, Map.of(0, 0L), 20_000, 0))
+        .isEqualTo(new WalBudget.Schedule(1000, 0.25));
+
+    single.recordRate(0, 50_000, 0);
+    WalBudget.Schedule spacious = single.computeSchedule(0, Map.of(0, 0L), 20_000, 0);
+    assertThat(spacious.completionTarget()).isCloseTo(0.9, within(0.001));
+    assertThat(spacious.maxWalBytes()).isEqualTo(1520);
+    assertThat(single.computeSchedule(0, Map.of(0, 800L), 200, 0))
+        .isEqualTo(new WalBudget.Schedule(1000, 0.25));
+  }
+
+  @Test
+  void limitsTheWalToTwoMinutesOfReplay() {
+    WalBudget single = new WalBudget(16L << 30);
+    single.recordRate(0, 50_000, 0);
+    for (int index = 0; index < 100; index++) {
+      single.recordReplayRate(0, 50 << 20);
+    }
+    assertThat(single.computeSchedule(0, Map.of(0, 0L), 1L << 40, 0).maxWalBytes())
+        .isEqualTo(6000L << 20);
   }
 
   private List<Long> computeLimits(int second) {
