@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import org.postgresql.PGConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -200,6 +201,10 @@ public final class ChangeConnections implements AutoCloseable {
     Connection connection = source.openConnection();
     try {
       Jdbc.execute(connection, setupScript);
+      if (source instanceof ShardEnvironment environment) {
+        environment.recordBackend(
+            connection.unwrap(PGConnection.class).getBackendPID(), layout.workNamespace());
+      }
       bulkConnections.addConnection(connection);
       return connection;
     } catch (SQLException failure) {

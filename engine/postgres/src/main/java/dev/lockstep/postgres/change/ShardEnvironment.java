@@ -50,6 +50,14 @@ public interface ShardEnvironment extends ConnectionSource {
     return Optional.empty();
   }
 
+  /** Declares that backend {@code pid} works for the change with {@code workNamespace}. */
+  default void recordBackend(int pid, String workNamespace) {}
+
+  /** Describes the crashes of the server that the change has caused, if they are too many. */
+  default Optional<String> findRepeatedCrash(String workNamespace) {
+    return Optional.empty();
+  }
+
   /** Returns the latencies of recent client writes. The same instance outlives every change. */
   WriteLatencyMonitor getWriteLatencyMonitor();
 

@@ -27,7 +27,15 @@ public final class SortMemory {
         ELSE sqrt(pg_relation_size(?::regclass)::float8 * 272 * 1024) / 1048576 END
       """;
 
+  /** A worker's sort and work_mem then take at most a quarter of the node's memory. */
+  private static final long NODE_BYTES_PER_WORKER = 384L << 20;
+
   private SortMemory() {}
+
+  /** Returns how many of {@code workerCount} workers fit a node's memory, and at least 2. */
+  public static int limitWorkerCount(int workerCount, long memoryBytes) {
+    return Math.clamp(memoryBytes / NODE_BYTES_PER_WORKER, 2, workerCount);
+  }
 
   /**
    * Returns the MiB for {@code script}, which has CREATE INDEX statements for one table with a

@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change;
 
 import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.throttle.BackendIsolation;
@@ -309,7 +310,10 @@ public final class Throttle {
         : null;
   }
 
-  /** Renews the grant if it is due. Each admission calls this. */
+  /**
+   * Renews the grant if it is due. Each admission calls this, and fails with XX000 once the change
+   * has crashed the server repeatedly.
+   */
   public void sampleLoad() throws SQLException, InterruptedException {
     if (System.nanoTime() - nextSampleNanos < 0) {
       return;
@@ -329,6 +333,10 @@ public final class Throttle {
   }
 
   private void renewGrant() throws SQLException, InterruptedException {
+    Optional<String> crash = environment.findRepeatedCrash(connections.getLayout().workNamespace());
+    if (crash.isPresent()) {
+      throw new SQLException(crash.get(), SqlState.INTERNAL_ERROR);
+    }
     replicationDelay = connections.callWithConnection(environment::findReplicationDelay);
     int maxWorkerCount = host.getMaxWorkerCount();
     if (maxWorkerCount > HostScheduler.RESERVED_WORKER_COUNT

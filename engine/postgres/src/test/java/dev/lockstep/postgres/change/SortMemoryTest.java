@@ -12,6 +12,13 @@ class SortMemoryTest {
   @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
 
   @Test
+  void memoryLimitsTheWorkerCount() {
+    assertThat(SortMemory.limitWorkerCount(32, 768L << 20)).isEqualTo(2);
+    assertThat(SortMemory.limitWorkerCount(32, 3L << 30)).isEqualTo(8);
+    assertThat(SortMemory.limitWorkerCount(8, 8L << 30)).isEqualTo(8);
+  }
+
+  @Test
   void dependsOnTheHeapSizeOnlyForASerialBtreeBuild() throws Exception {
     try (Connection connection = POSTGRES.getAdminLogin().openConnection()) {
       Jdbc.execute(

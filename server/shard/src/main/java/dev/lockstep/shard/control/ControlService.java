@@ -2,6 +2,7 @@ package dev.lockstep.shard.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.lockstep.client.DropVote;
 import dev.lockstep.client.DryRunMethods;
 import dev.lockstep.client.MaintenanceMethods;
@@ -10,6 +11,7 @@ import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.core.participant.BlockedOperation;
+import dev.lockstep.postgres.change.SortMemory;
 import dev.lockstep.postgres.change.throttle.BackendIsolation;
 import dev.lockstep.postgres.change.throttle.HostScheduler;
 import dev.lockstep.postgres.change.throttle.MachineQueue;
@@ -29,6 +31,7 @@ import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.primary.Replication;
 import dev.lockstep.shard.replica.StandbyLagMonitor;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -50,6 +53,7 @@ public final class ControlService implements PrimaryLifecycle {
   private final HostScheduler localScheduler;
   private final BulkIsolation isolation;
   private final StandbyGrants standbyGrants;
+  private final CrashHistory crashHistory;
   private final Map<Integer, ShardPrimary> primaries = new ConcurrentHashMap<>();
   private final Map<Integer, Replication> replications = new ConcurrentHashMap<>();
 
@@ -69,6 +73,7 @@ public final class ControlService implements PrimaryLifecycle {
             System::nanoTime);
     this.isolation = isolation;
     this.standbyGrants = new StandbyGrants(context, localScheduler, isolation);
+    this.crashHistory = new CrashHistory(context);
     RpcServer server = context.rpcServer();
     server.register(
         ShardMethods.APPLY_STEP,
@@ -168,8 +173,13 @@ public final class ControlService implements PrimaryLifecycle {
         context.cluster().nodes().stream()
             .filter(node -> node.host().equals(context.node().host()) && !node.shardIds().isEmpty())
             .count();
-    int share = getHostProcessorCount() / Math.clamp(nodeCount, 1, context.cluster().shardCount());
-    return Math.clamp(Math.max(jvmProcessorCount, share), 2, MAX_WORKER_COUNT);
+    int busyNodeCount = Math.clamp(nodeCount, 1, context.cluster().shardCount());
+    int processorCount = Math.max(jvmProcessorCount, getHostProcessorCount() / busyNodeCount);
+    // The JVM reports the limit of its cgroup, if that is below the machine's memory.
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return SortMemory.limitWorkerCount(
+        Math.clamp(processorCount, 2, MAX_WORKER_COUNT), memoryBytes / busyNodeCount);
   }
 
   @Override
@@ -192,6 +202,7 @@ public final class ControlService implements PrimaryLifecycle {
             standbyGrants,
             new StandbyLagMonitor(),
             createDiskSampler(primaryContext),
+            crashHistory.createMonitor(primaryContext),
             context.dataDirectory(),
             dataServer);
     StateStore store = new StateStore(environment);
@@ -203,6 +214,7 @@ public final class ControlService implements PrimaryLifecycle {
       scheduler.addMonitor(shardId, environment.latencyMonitor());
       return () -> {
         primaries.remove(shardId, primary);
+        environment.crashMonitor().inspectLog();
         scheduler.removeMonitor(shardId, environment.latencyMonitor());
         peers.close();
         primary.close();

@@ -27,6 +27,7 @@ record PrimaryEnvironment(
     StandbyGrants standbyGrants,
     StandbyLagMonitor lagMonitor,
     LongSupplier localFreeBytes,
+    CrashHistory.Monitor crashMonitor,
     Path spoolDirectory,
     DataServer dataServer)
     implements ShardEnvironment {
@@ -66,6 +67,16 @@ record PrimaryEnvironment(
     return primary.replication().readStandbyFreeBytes().entrySet().stream()
         .min(Map.Entry.comparingByValue())
         .filter(standby -> standby.getValue() < getLocalFreeBytes());
+  }
+
+  @Override
+  public void recordBackend(int pid, String workNamespace) {
+    crashMonitor.recordBackend(pid, workNamespace);
+  }
+
+  @Override
+  public Optional<String> findRepeatedCrash(String workNamespace) {
+    return crashMonitor.findRepeatedCrash(workNamespace);
   }
 
   @Override
