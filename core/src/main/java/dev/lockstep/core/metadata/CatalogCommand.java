@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.TypeName;
 import dev.lockstep.core.model.DiscreteBound;
@@ -106,6 +107,10 @@ public sealed interface CatalogCommand extends Command {
    */
   @TypeName("DropRelations")
   record DropRelations(String requestId, List<RelationId> targets) implements CatalogCommand {}
+
+  /** Applies all of {@code edit} or nothing. Rejected with VOTE_OPEN during a vote. */
+  @TypeName("EditCatalog")
+  record EditCatalog(String requestId, CatalogEdit edit) implements CatalogCommand {}
 
   /** A partition or partitioned range, or the table itself if {@code partitionId} is null. */
   record RelationId(long tableId, @Nullable Long partitionId) {}

@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
 import dev.lockstep.core.metadata.CatalogCommand.RelationId;
 import dev.lockstep.core.metadata.CommandResult.Rejected;
@@ -50,8 +51,7 @@ final class CatalogHandler {
                   List.of(new RelationId(drop.tableId(), null)),
                   drop.recordsDrop() ? DropHandler.Mode.DROP : DropHandler.Mode.KEEP);
           case CatalogCommand.CreatePartitions create ->
-              modifyPartitions(
-                  create.tableId(), table -> createPartitions(table, create.partitions()));
+              createPartitions(create.tableId(), create.partitions());
           case CatalogCommand.CreatePartitionedRange create ->
               applyToTable(create.tableId(), table -> createPartitionedRange(table, create));
           case CatalogCommand.SetRejectedPartitions update ->
@@ -62,6 +62,7 @@ final class CatalogHandler {
                   drop.recordsDrop() ? DropHandler.Mode.DROP : DropHandler.Mode.KEEP);
           case CatalogCommand.DropRelations drop ->
               drops.dropRelations(drop.targets(), DropHandler.Mode.DROP_AND_CONFIRM);
+          case CatalogCommand.EditCatalog(_, CatalogEdit edit) -> CatalogEditHandler.applyAtomically(state, edit);
           case CatalogCommand.RaiseMinimumVersion _ -> raiseMinimumVersion();
         };
     if (result instanceof CommandResult.Accepted) {
@@ -99,9 +100,7 @@ final class CatalogHandler {
         .orElseGet(() -> rejectUnknownTable(tableId));
   }
 
-  private CommandResult modifyPartitions(long tableId, Function<Table, CommandResult> operation) {
-    Rejected frozen = checkPartitionsUnfrozen(tableId);
-    return frozen == null ? applyToTable(tableId, operation) : frozen;
+  CommandResult createPartitions(long tableId, List<NewPartition> requests) { Rejected frozen = checkPartitionsUnfrozen(tableId); return frozen == null ? applyToTable(tableId, table -> createPartitions(table, requests)) : frozen;
   }
 
   /** Returns why no partition of a table can be created or dropped, or null if one can. */
@@ -111,7 +110,7 @@ final class CatalogHandler {
       return new Rejected(
           RejectionCode.VOTE_OPEN,
           "the partitions of table \"%s\" are frozen while change %s is voting"
-              .formatted(running.tableName(), running.changeId()));
+              .formatted(running.tableName(), running.findGroupId()));
     }
     return null;
   }

@@ -1,5 +1,8 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.OptionalField;
+import org.jspecify.annotations.Nullable;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.TypeName;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
@@ -26,18 +29,21 @@ public sealed interface ChangeCommand extends Command {
       implements ChangeCommand {}
 
   /**
-   * Takes the change slots of several tables, or of none.
+   * Takes the change slots of all members, or of none.
    *
    * @param statements those of all tables in the submitted order
+   * @param catalogEdit what the COMMIT also creates and drops
    */
   @TypeName("SubmitGroup")
   record SubmitGroup(
       String changeId,
       List<String> statements,
       List<Member> members,
-      ChangeOptions options,
-      long timestampMillis)
-      implements ChangeCommand {
+      ChangeOptions options, long timestampMillis, @OptionalField @Nullable CatalogEdit catalogEdit) implements ChangeCommand {
+    public SubmitGroup(String changeId, List<String> statements, List<Member> members, ChangeOptions options, long timestampMillis) {
+      this(changeId, statements, members, options, timestampMillis, null);
+    }
+
     public record Member(long tableId, long sourceVersion, ChangePlan plan) {}
   }
 

@@ -143,6 +143,13 @@ final class MetadataState {
     return Collections.unmodifiableMap(new TreeMap<>(unreachableSinceMillis));
   }
 
+  /** Returns a state on which a command can be tried. */
+  MetadataState createCopy() {
+    MetadataState copy = new MetadataState();
+    copy.restoreSnapshot(takeSnapshot());
+    return copy;
+  }
+
   MetadataSnapshot takeSnapshot() {
     return new MetadataSnapshot(
         formatVersion,

@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.metadata.ChangeCommand.Submit;
 import dev.lockstep.core.metadata.ChangeCommand.SubmitGroup;
 import dev.lockstep.core.metadata.CommandResult.ChangeResult;
@@ -32,10 +33,10 @@ record SubmissionHandler(MetadataState state) {
     int memberCount = command.members().size();
     long tableCount =
         command.members().stream().map(SubmitGroup.Member::tableId).distinct().count();
-    if (tableCount != memberCount || tableCount < 2 || tableCount > ChangeGroup.MAX_TABLE_COUNT) {
+    if (tableCount != memberCount || tableCount < 1 || tableCount > ChangeGroup.MAX_TABLE_COUNT) {
       return new Rejected(
           RejectionCode.INVALID_ARGUMENT,
-          "a group requires one member for each of 2 to %d tables, but has %d members for %d tables"
+          "a group requires one member for each of 1 to %d tables, but has %d members for %d tables"
               .formatted(ChangeGroup.MAX_TABLE_COUNT, memberCount, tableCount));
     }
     List<String> changeIds = ChangeGroup.createChangeIds(command.changeId(), memberCount);
@@ -48,7 +49,7 @@ record SubmissionHandler(MetadataState state) {
             "change %s needs the id %s for one of its tables, but that id was already used"
                 .formatted(command.changeId(), changeId));
       }
-      var group = new ChangeGroup(changeIds, members.isEmpty() ? command.statements() : List.of());
+      var group = members.isEmpty() ? new ChangeGroup(changeIds, command.statements(), command.catalogEdit()) : new ChangeGroup(changeIds, List.of(), null);
       members.add(
           new Submit(
               changeId,
@@ -58,8 +59,18 @@ record SubmissionHandler(MetadataState state) {
               command.options(),
               command.timestampMillis()));
     }
-    return submitMembers(members);
-  }
+    CatalogEdit edit = command.catalogEdit();
+    if (edit != null) {
+      MetadataState trial = state.createCopy();
+      if (new SubmissionHandler(trial).submitMembers(members) instanceof ChangeResult) {
+        Rejected rejection = CatalogEditHandler.applyDeferredEdit(trial, edit);
+        // A change of a dropped table can run for hours, but a vote and a drop end soon.
+        if (rejection != null && (!CatalogEditHandler.isTemporary(rejection) || rejection.code() == RejectionCode.CHANGE_IN_PROGRESS)) {
+          return rejection;
+        }
+      }
+    }
+    return submitMembers(members); }
 
   private CommandResult submitMembers(List<Submit> members) {
     Set<String> newIndexNames = new HashSet<>();
@@ -74,7 +85,7 @@ record SubmissionHandler(MetadataState state) {
       // No tick has maintained these timers since the last decision.
       state.unreachableSinceMillis.clear();
     }
-    if (members.size() > 1) {
+    if (members.getFirst().plan().group() != null) {
       state.raiseFormatVersion(MetadataSnapshot.GROUP_FORMAT_VERSION);
     }
     List<Change> changes = members.stream().map(this::createChange).toList();

@@ -1,5 +1,7 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.model.CatalogEdit;
+import dev.lockstep.core.model.Partition;
 import static dev.lockstep.core.metadata.MetadataFixture.SHARD_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,6 +92,60 @@ class ChangeGroupTest {
     assertThat(metadata.machine.query(new Query.GetCatalog()).tables())
         .extracting(Table::schemaVersion)
         .containsExactly(2L, 3L);
+  }
+
+  @Test
+  void commitAppliesTheEditOrDoesNotCommit() {
+    createPartition( "old", 0);
+    openVoteWithEdit();
+    assertThat(listPartitionNames()).containsExactly("old");
+
+    metadata.apply(new ChangeCommand.Submit("other", 2, 1, ChangePlan.EMPTY, ChangeOptions.DEFAULT, 0));
+    metadata.apply(new CoordinatorCommand.RecordIntents(1, "other", SHARD_IDS, 0));
+    metadata.apply(new CoordinatorCommand.OpenVote(1, "other", 0));
+    metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 0));
+    assertThat(metadata.getChange("a").phase()).isEqualTo(ChangePhase.COPYING);
+    assertThat(metadata.getTable().schemaVersion()).isEqualTo(1);
+
+    metadata.apply(new ChangeCommand.Cancel("other", "cancelled", 0));
+    // Another client has created the same partition.
+    createPartition( "new", 1);
+    metadata.apply(new CoordinatorCommand.OpenVote(1, "a", 0));
+    metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 1));
+    assertThat(metadata.getTable().schemaVersion()).isEqualTo(2);
+    assertThat(listPartitionNames()).containsExactly("new");
+  }
+
+  @Test
+  void conflictingPartitionAbortsTheChangeAndItsDrop() {
+    createPartition( "old", 0);
+    openVoteWithEdit();
+    createPartition( "conflicting", 1);
+
+    metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 0));
+
+    assertThat(metadata.getChange("a").reason()).contains("conflicting", "42P17");
+    assertThat(metadata.getTable().schemaVersion()).isEqualTo(1);
+    assertThat(listPartitionNames()).containsExactly("old", "conflicting");
+  }
+
+  /** The drop has an outdated id, as after a move. */
+  private void openVoteWithEdit() {
+    var edit =
+        new CatalogEdit(
+            List.of(new CatalogEdit.Creation(2, List.of(new Partition(0, "new", 1, 2, 0)))),
+            List.of(new CatalogEdit.Drop(2, 99L, "old")));
+    metadata.apply(new SubmitGroup("a", List.of(), createGroup("a", "DDL", 1).members(), ChangeOptions.DEFAULT, 0, edit));
+    metadata.apply(new CoordinatorCommand.RecordIntents(1, "a", SHARD_IDS, 0));
+    metadata.apply(new CoordinatorCommand.OpenVote(1, "a", 0));
+  }
+
+  private void createPartition(String name, long day) {
+    metadata.apply(new CatalogCommand.CreatePartitions(name, 2, List.of(new CatalogCommand.NewPartition(name, day, day + 1, null))));
+  }
+
+  private List<String> listPartitionNames() {
+    return metadata.machine.query(new Query.GetCatalog()).findTable(2).orElseThrow().partitions().stream().map(Partition::name).toList();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.SqlState;
@@ -120,19 +121,23 @@ public final class ChangeClient {
    */
   public Change submitChange(ChangeRequest request, Runnable beforeSubmit)
       throws InterruptedException {
-    ChangeCommand submission = prepareChange(request);
+    ChangeCommand submission = prepareChange(request, null);
     beforeSubmit.run();
     return submitPreparedChange(submission);
   }
 
-  /** Validates and plans {@code request} without an effect, so a caller may abandon this call. */
-  public ChangeCommand prepareChange(ChangeRequest request) throws InterruptedException {
+  /**
+   * Validates and plans {@code request} without an effect, so a caller may abandon this call.
+   *
+   * @param edit what the COMMIT also creates and drops
+   */
+  public ChangeCommand prepareChange(ChangeRequest request, @Nullable CatalogEdit edit) throws InterruptedException {
     Optional<ChangeCommand> repeated = findRepeatedSubmission(request);
     try {
       return repeated.isPresent()
           ? repeated.get()
           : prepareSubmission(
-              request.changeId(), request.statements(), request.options(), previewChange(request));
+              request.changeId(), request.statements(), request.options(), previewChange(request), edit);
     } catch (SqlException refusal) {
       // A concurrent request with the same id can be the cause of the refusal.
       return findRepeatedSubmission(request).orElseThrow(() -> refusal);
@@ -161,7 +166,7 @@ public final class ChangeClient {
     ChangePreview preview = preflight.previewConvergence(table, changeId, scripts);
     ChangeCommand submission =
         prepareSubmission(
-            changeId, preview.plan().statements(), ChangeOptions.DEFAULT, List.of(preview));
+            changeId, preview.plan().statements(), ChangeOptions.DEFAULT, List.of(preview), null);
     beforeSubmit.run();
     executeCommand(submission, DEFAULT_QUORUM_TIMEOUT);
   }
@@ -288,8 +293,7 @@ public final class ChangeClient {
   private static ChangeCommand prepareSubmission(
       String changeId,
       List<String> statements,
-      ChangeOptions requested,
-      List<ChangePreview> previews) {
+      ChangeOptions requested, List<ChangePreview> previews, @Nullable CatalogEdit edit) {
     ChangePreview first = previews.getFirst();
     checkDiskSpace(first);
     // A shard measures the writes of all its tables together.
@@ -298,7 +302,7 @@ public final class ChangeClient {
             LatencyBudget.deriveBudget(
                 requested.controls().latencyBudget(), first.writeRatesByLatency()));
     long timestampMillis = System.currentTimeMillis();
-    if (previews.size() == 1) {
+    if (previews.size() == 1 && edit == null) {
       Table table = first.table();
       return new ChangeCommand.Submit(
           changeId, table.tableId(), table.schemaVersion(), first.plan(), options, timestampMillis);
@@ -311,9 +315,7 @@ public final class ChangeClient {
                 preview ->
                     new ChangeCommand.SubmitGroup.Member(
                         preview.table().tableId(), preview.table().schemaVersion(), preview.plan()))
-            .toList(),
-        options,
-        timestampMillis);
+            .toList(), options, timestampMillis, edit);
   }
 
   /** Applies a control command and returns the resulting status. */

@@ -205,7 +205,7 @@ class SnapshotRebuilderTest {
   }
 
   private static ShardChange createMember(String changeId, ChangePhase phase, Decision decision) {
-    ChangeGroup group = new ChangeGroup(List.of("a", "a#2"), List.of());
+    ChangeGroup group = new ChangeGroup(List.of("a", "a#2"), List.of(), null);
     int tableId = group.changeIds().indexOf(changeId) + 1;
     return new ShardChange(
         changeId,

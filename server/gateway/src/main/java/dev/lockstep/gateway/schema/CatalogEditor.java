@@ -157,10 +157,8 @@ record CatalogEditor(Session session, String lastRequestId, long startVersion) {
     Table table;
     CatalogCommand command;
     do {
-      QualifiedName parentName = statements.getFirst().parent();
-      NameResolver.RangeRelation parent = getRouter().findRange(parentName);
-      table = parent == null ? resolveParent(parentName) : parent.table();
-      partitions = evaluatePartitions(table, parent == null ? null : parent.range(), statements);
+      table = resolveParent(statements.getFirst().parent());
+      partitions = evaluatePartitions(table, statements);
       command = new CatalogCommand.CreatePartitions(lastRequestId, table.tableId(), partitions);
       // A partitioned partition is alone in its group.
       Statement.KeyClause key = statements.getFirst().key();
@@ -181,8 +179,11 @@ record CatalogEditor(Session session, String lastRequestId, long startVersion) {
       }
       return;
     }
-    Set<String> names =
-        partitions.stream().map(CatalogCommand.NewPartition::name).collect(Collectors.toSet());
+    awaitPartitions(table, partitions.stream().map(CatalogCommand.NewPartition::name).collect(Collectors.toSet()));
+  }
+
+  /** Waits until the owners have created the recorded partitions {@code names}. */
+  void awaitPartitions(Table table, Set<String> names) {
     List<Integer> shardIds =
         getRouter().getCatalog().findTable(table.tableId()).stream()
             .flatMap(updated -> updated.partitions().stream())
@@ -210,7 +211,12 @@ record CatalogEditor(Session session, String lastRequestId, long startVersion) {
     }
   }
 
-  private Table resolveParent(QualifiedName name) {
+  /** Returns the table that is {@code name}, or has the partitioned range {@code name}. */
+  Table resolveParent(QualifiedName name) {
+    NameResolver.RangeRelation range = getRouter().findRange(name);
+    if (range != null) {
+      return range.table();
+    }
     ManagedRelation parent = getRouter().findRelation(name);
     if (parent == null && findUnshardedNames(List.of(name.name())).isEmpty()) {
       throw createUndefinedRelation(name);
@@ -225,8 +231,10 @@ record CatalogEditor(Session session, String lastRequestId, long startVersion) {
     return getRouter().findRange(name) != null || getRouter().findRelation(name) != null;
   }
 
-  private List<CatalogCommand.NewPartition> evaluatePartitions(
-      Table table, @Nullable PartitionedRange parent, List<Statement.CreatePartition> statements) {
+  /** Returns the partitions that do not exist yet. All {@code statements} have one parent. */
+  List<CatalogCommand.NewPartition> evaluatePartitions(Table table, List<Statement.CreatePartition> statements) {
+    NameResolver.RangeRelation range = getRouter().findRange(statements.getFirst().parent());
+    PartitionedRange parent = range == null ? null : range.range();
     Set<String> usedNames =
         findUnshardedNames(statements.stream().map(create -> create.partition().name()).toList());
     BoundCodec bounds = new BoundCodec(table, session);
@@ -306,7 +314,7 @@ record CatalogEditor(Session session, String lastRequestId, long startVersion) {
    * Waits while a change's vote has frozen the partition set, and briefly for a pending drop. On
    * return, the router has the effect of {@code command}.
    */
-  private void executeCommand(CatalogCommand command) {
+  void executeCommand(CatalogCommand command) {
     long dropDeadline = System.nanoTime() + SYNC_TIMEOUT.toNanos();
     while (!tryCommand(command, System.nanoTime() - dropDeadline < 0)) {
       session.getCancellation().checkWaitAllowed();

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.schema;
 
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.ChangeStatus;
@@ -28,7 +29,7 @@ record ChangeRunner(Session session) {
         .toList();
   }
 
-  void runChange(String changeId, List<Statement> statements) {
+  void runChange(String changeId, List<Statement> statements, @Nullable CatalogEdit edit) {
     ChangeStatus status;
     session.getServices().changeWaiterIds().add(session.getClientId());
     try {
@@ -38,7 +39,7 @@ record ChangeRunner(Session session) {
                   changeId,
                   listTexts(statements),
                   session.getSessionSettings().getDdlValues(),
-                  ChangeOptions.DEFAULT));
+                  ChangeOptions.DEFAULT), edit);
     } catch (MetadataUnavailableException failure) {
       status = ChangeStatus.ofUnknown(changeId, failure);
     } catch (InterruptedException interruption) {
@@ -61,10 +62,10 @@ record ChangeRunner(Session session) {
     }
   }
 
-  private ChangeStatus submitAndWait(ChangeRequest request) throws InterruptedException {
+  private ChangeStatus submitAndWait(ChangeRequest request, @Nullable CatalogEdit edit) throws InterruptedException {
     ChangeClient changes = session.getServices().changes();
     ChangeCommand submission =
-        session.getCancellation().awaitResult(() -> changes.prepareChange(request));
+        session.getCancellation().awaitResult(() -> changes.prepareChange(request, edit));
     // The submission requires the schema version of a catalog that the gateway has by now.
     if (session.getTransaction().getParticipants().hasPreparedWrites()) {
       session

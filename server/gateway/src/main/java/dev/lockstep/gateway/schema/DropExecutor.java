@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.schema;
 
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.client.DropVote;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
@@ -33,7 +34,7 @@ import java.util.stream.Collectors;
  */
 public final class DropExecutor {
   /** {@code leaves} are the partitions that the drop of a partition or of a range removes. */
-  private record DropTarget(RelationId id, List<Partition> leaves) {}
+  private record DropTarget(RelationId id, String name, List<Partition> leaves) {}
 
   private final Session session;
   private final Statement.DropTable drop;
@@ -86,8 +87,23 @@ public final class DropExecutor {
         }
         continue;
       }
-      wait.awaitRetry("the vote of a change of its table");
-    }
+      wait.awaitRetry("the vote of a change of its table"); }
+    awaitCompletion(editor, targets);
+  }
+
+  /** Resolves the names for an edit that another command applies. */
+  QueuedEdit.Part prepareEdit() {
+    List<DropTarget> targets = resolveTargets(drop.ifExists());
+    return new QueuedEdit.Part(
+        List.of(),
+        targets.stream()
+            .map(target -> new CatalogEdit.Drop(target.id().tableId(), target.id().partitionId(), target.name()))
+            .toList(),
+        () -> new DropWait(session).awaitApproval(createVote(targets)),
+        editor -> awaitCompletion(editor, targets));
+  }
+
+  private void awaitCompletion(CatalogEditor editor, List<DropTarget> targets) {
     for (QualifiedName name : missingNames) {
       session.sendNotice(
           "NOTICE",
@@ -161,7 +177,7 @@ public final class DropExecutor {
       if (range != null) {
         targets.add(
             new DropTarget(
-                new RelationId(range.table().tableId(), range.range().partitionId()),
+                new RelationId(range.table().tableId(), range.range().partitionId()), name.name(),
                 range.table().findPartitions(range.range().lowerBound())));
       } else if (relation != null) {
         if (relation.partition() == null && relation.table().isAdopted()) {
@@ -177,9 +193,9 @@ public final class DropExecutor {
         long tableId = relation.table().tableId();
         targets.add(
             partition == null
-                ? new DropTarget(new RelationId(tableId, null), List.of())
+                ? new DropTarget(new RelationId(tableId, null), name.name(), List.of())
                 : new DropTarget(
-                    new RelationId(tableId, partition.partitionId()), List.of(partition)));
+                    new RelationId(tableId, partition.partitionId()), name.name(), List.of(partition)));
       } else if (skipsMissing) {
         missingNames.add(name);
       } else {

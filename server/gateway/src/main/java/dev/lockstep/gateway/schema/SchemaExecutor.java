@@ -39,26 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Queues DDL on managed tables in the client's transaction and applies it before that commits, so a
- * ROLLBACK discards it. Consecutive partitions of a table become one catalog command, and
- * consecutive ALTER TABLE and index statements one change.
+ * ROLLBACK discards it. {@link MigrationPlanner} decides which statements take effect together.
  */
 public record SchemaExecutor(Session session) {
-  /**
-   * Statements that take effect atomically, under {@code settings}.
-   *
-   * @param drop null unless the statement is a DROP TABLE
-   */
-  private record Group(
-      List<QueuedStatement> statements, SessionSettings settings, @Nullable DropExecutor drop) {
-    boolean isChange() {
-      return SchemaExecutor.isChange(statements.getFirst().statement());
-    }
-
-    List<Statement> listStatements() {
-      return statements.stream().map(QueuedStatement::statement).toList();
-    }
-  }
-
   /** Returns the command tag, or empty if the statement concerns no managed relation. */
   public Optional<String> enqueueIfManaged(Statement statement) {
     Transaction transaction = session.getTransaction();
@@ -217,8 +200,7 @@ public record SchemaExecutor(Session session) {
     if (transaction.getSchemaStatements().isEmpty()) {
       return;
     } else if (!transaction.isExplicit() && !isUnshardedWrite(statement)) {
-      List<Group> groups = removeQueuedGroups(transaction::hasPinnedTable);
-      applyGroups(groups, groups.stream().map(SchemaExecutor::generateId).toList());
+      removeQueuedStatements(transaction::hasPinnedTable).applySteps();
       return;
     }
     Set<String> names = getQueuedRelationNames();
@@ -291,69 +273,12 @@ public record SchemaExecutor(Session session) {
   /** Applies the queued statements, and commits the transaction's writes with the last of them. */
   public void commitQueuedStatements() {
     Transaction transaction = session.getTransaction();
-    if (transaction.getSchemaStatements().isEmpty()) {
-      return;
-    }
-    List<Group> groups = removeQueuedGroups(transaction::hasUsedTable);
-    boolean hasWrites = !transaction.getParticipants().getWrittenSessions().isEmpty();
-    if (groups.stream().anyMatch(Group::isChange) && transaction.hasUsedAnyTable() && hasWrites) {
-      // No swap of that table could remove the locks of a prepared transaction.
-      throw SqlException.createUnsupported(
-          "a transaction that alters a sharded table and writes rows cannot use another sharded"
-              + " table",
-          "It would lock that table until the change ends. Use separate transactions.");
-    }
-    MigrationReceipts receipts = new MigrationReceipts(session);
-    List<String> commandIds = new ArrayList<>();
-    for (Group group : groups) {
-      commandIds.add(
-          hasWrites && group.isChange()
-              ? receipts.generateChangeId(ChangeRunner.listTexts(group.listStatements()))
-              : generateId(group));
-    }
-    boolean dropsOnly = groups.stream().allMatch(group -> group.drop() != null);
-    new DdlCommit(
-            session,
-            new DdlTransactionId(groups.getLast().isChange(), commandIds.getLast()),
-            dropsOnly)
-        .commitWithWrites(
-            () -> {
-              if (hasWrites || groups.size() > 1) {
-                awaitDropApprovals(groups);
-              }
-            },
-            lastId -> {
-              commandIds.set(commandIds.size() - 1, lastId);
-              applyGroups(groups, commandIds);
-            });
-    receipts.recordCompletion();
-  }
-
-  /**
-   * Lets the drops wait while the transaction has had no effect. Cross-shard reads would wait for
-   * its prepared writes.
-   */
-  private void awaitDropApprovals(List<Group> groups) {
-    SessionSettings currentSettings = session.getSessionSettings();
-    try {
-      for (int index = groups.size() - 1; index >= 0; index--) {
-        DropExecutor drop = groups.get(index).drop();
-        if (drop != null) {
-          activateSettings(groups.get(index));
-          drop.awaitApproval(index == 0);
-        }
-      }
-    } finally {
-      session.setSessionSettings(currentSettings);
-      session.startStatementTimeout();
+    if (!transaction.getSchemaStatements().isEmpty()) {
+      removeQueuedStatements(transaction::hasUsedTable).commitSteps();
     }
   }
 
-  private static String generateId(Group group) {
-    return group.isChange() ? ChangeRequest.generateId() : UUID.randomUUID().toString();
-  }
-
-  private List<Group> removeQueuedGroups(LongPredicate isInUse) {
+  private MigrationExecutor removeQueuedStatements(LongPredicate isInUse) {
     Transaction transaction = session.getTransaction();
     Set<String> names = getQueuedRelationNames();
     for (Table table : getRouter().getCatalog().tables()) {
@@ -362,118 +287,6 @@ public record SchemaExecutor(Session session) {
       }
     }
     new QueuedNames(session).checkIndexNamesUnmodified();
-    return groupStatements(transaction.removeSchemaStatements());
-  }
-
-  /** Each group is atomic; the sequence of groups is not. */
-  private void applyGroups(List<Group> groups, List<String> commandIds) {
-    SessionSettings currentSettings = session.getSessionSettings();
-    int appliedCount = 0;
-    for (int index = 0; index < groups.size(); index++) {
-      Group group = groups.get(index);
-      boolean isRejected = false;
-      try {
-        activateSettings(group);
-        applyGroup(group, commandIds.get(index));
-      } catch (SqlException
-          | PostgresException
-          | MetadataUnavailableException
-          | RpcException failure) {
-        // Catalog DDL can fail after the metadata has recorded it.
-        isRejected =
-            group.isChange()
-                && (failure instanceof SqlException || failure instanceof PostgresException)
-                && !ClientErrors.isUnknownOutcome(failure);
-        throw appliedCount == 0
-            ? failure
-            : ClientErrors.translateFailure(failure)
-                .withField(
-                    PostgresException.HINT_FIELD,
-                    "The first %d DDL statements on sharded tables have taken effect."
-                        .formatted(appliedCount));
-      } finally {
-        session.setSessionSettings(currentSettings);
-        session.startStatementTimeout();
-        if (!isRejected) {
-          // A change can outlive a failure of this session, and needs its types.
-          session.getTransaction().discardRollbackActions();
-        }
-      }
-      appliedCount += group.statements().size();
-      session.getTransaction().markDdlApplied();
-    }
-  }
-
-  /** As in PostgreSQL, each statement of {@code group} has its own statement_timeout. */
-  private void activateSettings(Group group) {
-    session.setSessionSettings(group.settings());
-    session
-        .getCancellation()
-        .startTimeout(
-            group
-                .settings()
-                .getTimeout("statement_timeout")
-                .multipliedBy(group.statements().size()));
-  }
-
-  private List<Group> groupStatements(List<QueuedStatement> statements) {
-    List<List<QueuedStatement>> lists = new ArrayList<>();
-    List<QueuedStatement> sharedStatements = new ArrayList<>();
-    for (QueuedStatement queued : statements) {
-      if (SharedObjectExecutor.isShared(queued.statement())) {
-        sharedStatements.add(queued);
-        continue;
-      }
-      if (lists.isEmpty() || !canShareGroup(lists.getLast().getLast(), queued)) {
-        lists.add(new ArrayList<>());
-      }
-      lists.getLast().add(queued);
-    }
-    List<Group> groups = new ArrayList<>();
-    if (!sharedStatements.isEmpty()) {
-      groups.add(new Group(sharedStatements, sharedStatements.getFirst().settings(), null));
-    }
-    for (List<QueuedStatement> list : lists) {
-      groups.add(
-          new Group(
-              list,
-              new DdlSettings(session).selectSettings(list),
-              list.getFirst().statement() instanceof Statement.DropTable drop
-                  ? new DropExecutor(session, drop)
-                  : null));
-    }
-    return groups;
-  }
-
-  private static boolean canShareGroup(QueuedStatement first, QueuedStatement second) {
-    if (first.statement() instanceof Statement.CreatePartition one
-        && second.statement() instanceof Statement.CreatePartition other) {
-      return one.parent().toString().equals(other.parent().toString())
-          && one.key() == null
-          && other.key() == null
-          && first.settings().hasSameDdlValues(second.settings());
-    }
-    return isChange(first.statement()) && isChange(second.statement());
-  }
-
-  private static boolean isChange(Statement statement) {
-    return !(statement instanceof Statement.CreatePartitionedTable
-        || statement instanceof Statement.CreatePartition
-        || statement instanceof Statement.DropTable);
-  }
-
-  private void applyGroup(Group queued, String commandId) {
-    List<Statement> group = queued.listStatements();
-    CatalogEditor editor = new CatalogEditor(session, commandId);
-    switch (group.getFirst()) {
-      case Statement.CreatePartitionedTable create -> editor.createTable(create);
-      case Statement.CreatePartition _ ->
-          editor.createPartitions(
-              group.stream().map(Statement.CreatePartition.class::cast).toList());
-      case Statement.DropTable _ -> requireNonNull(queued.drop()).dropRelations(commandId);
-      case Statement.Utility utility when SharedObjectExecutor.isShared(utility) ->
-          new SharedObjectExecutor(session).commitStatements(queued.statements());
-      default -> new ChangeRunner(session).runChange(commandId, group);
-    }
+    return new MigrationExecutor(session, transaction.removeSchemaStatements());
   }
 }

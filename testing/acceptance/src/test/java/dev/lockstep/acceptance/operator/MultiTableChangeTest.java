@@ -96,6 +96,44 @@ class MultiTableChangeTest {
   }
 
   @Test
+  void partitionStatementsShareTheOutcomeOfTheirTransaction() throws Exception {
+    createTables("left_side", "right_side");
+    executeSql("CREATE TABLE version (number int)");
+    String sql =
+        """
+        ALTER TABLE left_side ADD extra int;
+        DROP TABLE left_side_0;
+        CREATE TABLE left_side_9 PARTITION OF left_side FOR VALUES FROM (9) TO (10);
+        ALTER TABLE right_side ADD CHECK (id %s 0);
+        CREATE TABLE right_side_9 PARTITION OF right_side FOR VALUES FROM (%d) TO (10);
+        INSERT INTO version VALUES (1)
+        """;
+    String query = "SELECT partition_name FROM lockstep.partitions WHERE partition_name ~ 'side_[09]'";
+
+    assertRefused(sql.formatted(">", 9), "23514", "right_side");
+    assertRefused(sql.formatted("<", 5), "42P17", "overlap");
+    assertRefused(sql.replaceAll("ALTER.*", "").formatted(5), "42P17", "overlap");
+
+    assertThat(queryGateway(query)).containsExactlyInAnyOrder("left_side_0", "right_side_0");
+    assertThat(fixture.listColumns("left_side")).doesNotContain("extra");
+    assertThat(queryGateway("SELECT number FROM version")).isEmpty();
+
+    executeSql("BEGIN;" + sql.formatted("<", 9) + ";COMMIT");
+
+    assertThat(queryGateway(query)).containsExactlyInAnyOrder("left_side_9", "right_side_0", "right_side_9");
+    assertThat(queryGateway("INSERT INTO left_side (day, id, extra) VALUES (9, 1, 7) RETURNING extra")).containsExactly("7");
+    assertThat(queryGateway("SELECT number FROM version")).containsExactly("1");
+
+    executeSql("DROP TABLE left_side_9; DROP TABLE right_side_0; CREATE TABLE left_side_0 PARTITION OF left_side FOR VALUES FROM (0) TO (1)");
+    assertThat(queryGateway(query)).containsExactlyInAnyOrder("left_side_0", "right_side_9");
+    // The new partition needs the bounds of the dropped one.
+    executeSql("DROP TABLE left_side_5; CREATE TABLE left_side_9 PARTITION OF left_side FOR VALUES FROM (5) TO (10); ALTER TABLE left_side DROP extra");
+    assertThat(queryGateway(query)).containsExactlyInAnyOrder("left_side_0", "left_side_9", "right_side_9");
+    waitUntilVerified("left_side");
+    waitUntilVerified("right_side");
+  }
+
+  @Test
   void groupHasOneIdStatusAndSetOfControls() throws Exception {
     createTables("orders", "items");
     String sql =
