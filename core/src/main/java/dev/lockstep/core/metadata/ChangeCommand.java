@@ -40,10 +40,6 @@ public sealed interface ChangeCommand extends Command {
       List<String> statements,
       List<Member> members,
       ChangeOptions options, long timestampMillis, @OptionalField @Nullable CatalogEdit catalogEdit) implements ChangeCommand {
-    public SubmitGroup(String changeId, List<String> statements, List<Member> members, ChangeOptions options, long timestampMillis) {
-      this(changeId, statements, members, options, timestampMillis, null);
-    }
-
     public record Member(long tableId, long sourceVersion, ChangePlan plan) {}
   }
 

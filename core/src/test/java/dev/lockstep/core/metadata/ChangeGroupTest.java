@@ -44,11 +44,9 @@ class ChangeGroupTest {
         Arrays.stream(tableIds)
             .mapToObj(tableId -> new SubmitGroup.Member(tableId, 1, plan))
             .toList(),
-        ChangeOptions.DEFAULT,
-        0);
-  }
+        ChangeOptions.DEFAULT, 0, null); }
 
-  private List<Change> getMembers() {
+ private List<Change> getMembers() {
     return metadata.machine.query(new Query.GetChange("a")).changes();
   }
 

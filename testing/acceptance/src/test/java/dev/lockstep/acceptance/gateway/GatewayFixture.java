@@ -35,6 +35,19 @@ final class GatewayFixture implements BeforeAllCallback, AfterAllCallback {
     this.replicaCount = replicaCount;
   }
 
+  /** Creates {@code table} and a second one with the suffix "_pair". */
+  void createTablePair(String table) throws SQLException {
+    createTable(table).close();
+    createTable(table + "_pair").close();
+  }
+
+  void assertPairChangedTogether(String table) throws SQLException {
+    try (Connection connection = openConnection(0)) {
+      assertThat(queryText(connection, "SELECT string_agg(\"table\" || ' ' || state, ';') FROM lockstep.changes WHERE \"table\" ~ '%s_pair'".formatted(table)))
+          .isEqualTo("%1$s, %1$s_pair COMMITTED".formatted(table));
+    }
+  }
+
   /** Returns DDL for a table whose ids 0-999, 1000-1999 and 2000-2999 are on different shards. */
   static String getTableDdl(String name) {
     return """

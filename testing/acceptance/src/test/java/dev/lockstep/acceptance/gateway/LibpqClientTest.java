@@ -125,7 +125,7 @@ class LibpqClientTest {
 
   @Test
   void runsTheStatementsOfKnex() throws Exception {
-    GATEWAY.createTable("tooled").close();
+    GATEWAY.createTablePair("tooled");
     Path script = Path.of(getClass().getResource("knex_migration.sql").toURI());
     assertThat(
             runClient(
@@ -133,12 +133,13 @@ class LibpqClientTest {
                 .lines())
         .containsExactly(
             "tool_version", "note|text||", "mass|bigint||", "kind|tooled_kind||by Knex");
+ GATEWAY.assertPairChangedTogether("tooled");
   }
 
   @Test
   void runsActiveRecord() throws Exception {
     assumeCommandSucceeds(RUBY, "-rlogger", "-ractive_record", "-rpg", "-e", "exit");
-    GATEWAY.createTable("records").close();
+    GATEWAY.createTablePair("records");
     Path script = Path.of(getClass().getResource("active_record_client.rb").toURI());
     assertThat(runClient(RUBY, script.toString()).lines())
         .containsExactly(
@@ -146,8 +147,8 @@ class LibpqClientTest {
             "note text",
             "mass bigint in kg",
             "priority integer",
-            "index_records_on_mass",
-            "24");
+            "index_records_on_mass", "24");
+ GATEWAY.assertPairChangedTogether("records");
   }
 
   @Test
@@ -158,9 +159,9 @@ class LibpqClientTest {
   @ParameterizedTest
   @ValueSource(strings = {"django", "alembic"})
   void runsMigrationFramework(String moduleName) throws Exception {
-    GATEWAY.createTable(moduleName).close();
-    assumePythonModule("psycopg2");
-    runPythonClient(moduleName);
+    GATEWAY.createTablePair(moduleName);
+    assumePythonModule("psycopg2"); runPythonClient(moduleName);
+ GATEWAY.assertPairChangedTogether(moduleName);
   }
 
   private static void assumePythonModule(String moduleName) throws Exception {

@@ -782,7 +782,7 @@ class SchemaStatementTest {
     Files.writeString(
         directory.resolve("V1__create.sql"),
         "CREATE TABLE carrier (id serial PRIMARY KEY, name text);\n"
-            + GatewayFixture.getTableDdl("migrated"));
+            + GatewayFixture.getTableDdl("migrated") + GatewayFixture.getTableDdl("migrated_pair"));
     Files.writeString(
         directory.resolve("V2__load.sql"),
         "INSERT INTO carrier (name) VALUES ('rail');\n"
@@ -797,6 +797,7 @@ class SchemaStatementTest {
         SET lock_timeout = '1min';
         CREATE TYPE priority AS ENUM ('low', 'high');
         ALTER TABLE migrated ADD priority priority NOT NULL DEFAULT 'low';
+        ALTER TABLE migrated_pair ADD priority priority;
         ALTER TABLE migrated RENAME amount TO mass;
         ALTER TABLE migrated ALTER mass TYPE bigint USING id * 2;
         COMMENT ON COLUMN migrated.mass IS 'in kg; rounded';
@@ -816,6 +817,7 @@ class SchemaStatementTest {
             .load();
     assertThat(flyway.migrate().migrationsExecuted).isEqualTo(5);
     assertThat(flyway.migrate().migrationsExecuted).isZero();
+ GATEWAY.assertPairChangedTogether("migrated");
     try (Connection connection = GATEWAY.openConnection(1)) {
       assertThat(queryText(connection, "SELECT sum(carrier_id) FROM migrated")).isEqualTo("3");
       assertThat(queryText(connection, "SELECT sum(mass) FROM migrated")).isEqualTo("6006");
@@ -843,12 +845,12 @@ class SchemaStatementTest {
 
   @Test
   void runsLiquibaseChangeSet(@TempDir Path directory) throws Exception {
-    GATEWAY.createTable("shipment").close();
-    runLiquibase(
+    GATEWAY.createTablePair("shipment"); runLiquibase(
         new CommandScope("update")
             .addArgumentValue(
                 "changelogFile", "dev/lockstep/acceptance/gateway/liquibase_changelog.yaml"));
-    Path snapshot = directory.resolve("snapshot.postgresql.sql");
+    GATEWAY.assertPairChangedTogether("shipment");
+ Path snapshot = directory.resolve("snapshot.postgresql.sql");
     runLiquibase(
         new CommandScope("generateChangelog")
             .addArgumentValue("changelogFile", snapshot.toString())

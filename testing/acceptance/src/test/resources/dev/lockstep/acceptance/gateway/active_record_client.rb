@@ -15,7 +15,10 @@ record.with_lock { record.update!(amount: 10) }
 Record.last.destroy!
 
 migrations = [
-  proc { add_column :records, :priority, :integer, default: 2, null: false },
+  proc do
+    add_column :records, :priority, :integer, default: 2, null: false
+    add_column :records_pair, :priority, :integer
+  end,
   proc { rename_column :records, :amount, :mass },
   proc { change_column :records, :mass, :bigint },
   proc { add_index :records, :mass },

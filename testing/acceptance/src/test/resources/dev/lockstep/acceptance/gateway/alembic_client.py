@@ -16,6 +16,7 @@ with engine.begin() as connection:
     versions = operations.create_table("alembic_version", sa.Column("version_num", sa.String(32)))
     operations.add_column("alembic", sa.Column("priority", sa.Integer, comment="1 is highest"))
     operations.alter_column("alembic", "amount", type_=sa.BigInteger, new_column_name="mass")
+    operations.add_column("alembic_pair", sa.Column("priority", sa.Integer))
     operations.create_index("alembic_by_mass", "alembic", ["mass"])
     operations.bulk_insert(versions, [{"version_num": "first"}])
 

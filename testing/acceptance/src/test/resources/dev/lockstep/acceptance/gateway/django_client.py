@@ -54,7 +54,14 @@ for index, operation in enumerate(OPERATIONS):
     migration.operations = [operation]
     state = executor.apply_migration(state, migration)
 
-assert len(executor.recorder.applied_migrations()) == len(OPERATIONS)
+migration = migrations.Migration("pair", "freight")
+migration.operations = [
+    migrations.AlterField("parcel", "priority", models.IntegerField(null=True)),
+    migrations.RunSQL("ALTER TABLE django_pair ADD priority int"),
+]
+executor.apply_migration(state, migration)
+
+assert len(executor.recorder.applied_migrations()) == len(OPERATIONS) + 1
 with connection.cursor() as cursor:
     constraints = connection.introspection.get_constraints(cursor, "django")
     assert [name for name, value in constraints.items() if value["index"]] == ["django_by_mass"]

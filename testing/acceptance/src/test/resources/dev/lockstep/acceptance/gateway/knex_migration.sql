@@ -14,6 +14,7 @@ WHERE table_name = 'tool_version' AND table_schema = current_schema();
 ALTER TABLE "tooled" ALTER COLUMN "mass" DROP DEFAULT;
 ALTER TABLE "tooled" ALTER COLUMN "mass" DROP NOT NULL;
 ALTER TABLE "tooled" ALTER COLUMN "mass" TYPE bigint USING ("mass"::bigint);
+ALTER TABLE "tooled_pair" ADD COLUMN "priority" integer;
 CREATE INDEX "tooled_mass_index" ON "tooled" ("mass");
 CREATE TYPE "tooled_kind" AS ENUM ('a', 'b');
 ALTER TABLE "tooled" ADD COLUMN "kind" "tooled_kind";

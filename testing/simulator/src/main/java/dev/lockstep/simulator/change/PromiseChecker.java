@@ -1,5 +1,8 @@
 package dev.lockstep.simulator.change;
 
+import dev.lockstep.core.model.CatalogEdit;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.ChangeGroup;
 import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -74,6 +77,9 @@ final class PromiseChecker {
             change);
       } else {
         checkChange(previous, change);
+        if (previous.decision() == null) {
+          checkEdit(change, current.catalog());
+        }
       }
     }
     current.changes().forEach(this::checkGroup);
@@ -97,6 +103,23 @@ final class PromiseChecker {
         .activeChanges()
         .forEach(active -> intentShardIds.put(active.change().changeId(), active.intentShardIds()));
     metadata = current;
+  }
+
+  /** Checks {@code catalog} up to and including the decision. */
+  private static void checkEdit(Change change, Catalog catalog) {
+    ChangeGroup group = change.plan().group();
+    CatalogEdit edit = group == null ? null : group.catalogEdit();
+    if (edit == null) {
+      return;
+    }
+    boolean committed = change.hasOutcome(Outcome.COMMIT);
+    Set<String> names = catalog.collectPartitionIds().keySet();
+    checkInvariant(
+        edit.creations().stream().flatMap(creation -> creation.partitions().stream()).allMatch(partition -> names.contains(partition.name()) == committed)
+            && !(committed && edit.drops().stream().map(CatalogEdit.Drop::name).anyMatch(names::contains)),
+        "P1: the partitions of a transaction differ from its decision",
+        change,
+        names);
   }
 
   private void checkGroup(Change change) {

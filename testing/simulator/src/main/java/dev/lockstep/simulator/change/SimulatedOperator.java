@@ -1,5 +1,7 @@
 package dev.lockstep.simulator.change;
 
+import dev.lockstep.core.model.CatalogEdit;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.metadata.ActiveChange;
 import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.ChangeCommand;
@@ -97,8 +99,16 @@ final class SimulatedOperator extends SimulatedNode {
                 first.tableId(), first.sourceVersion(), first.plan()),
             new ChangeCommand.SubmitGroup.Member(
                 second.tableId(), second.schemaVersion(), drawPlan(second))),
-        first.options(),
-        0);
+        first.options(), 0, scheduler.drawBoolean(0.5) ? drawEdit(firstTable, second) : null); }
+
+  private CatalogEdit drawEdit(Table growingTable, Table shrinkingTable) {
+    int day = ++requestCount;
+    return new CatalogEdit(
+        List.of(new CatalogEdit.Creation(growingTable.tableId(), List.of(new Partition(0, "p" + day, day, day + 1L, 0)))),
+        shrinkingTable.partitions().stream()
+            .limit(1)
+            .map(leaf -> new CatalogEdit.Drop(shrinkingTable.tableId(), leaf.partitionId(), leaf.name()))
+            .toList());
   }
 
   /** Stands for a scheduler with any policy, whose command can arrive at any time. */

@@ -234,8 +234,7 @@ final class ChangeOperator {
                   Interval.ofElapsed(startNanos),
                   State.REFUSED,
                   false,
-                  "",
-                  reason));
+                  "", reason, 0));
       log.accept("%s %s: REFUSED %s".formatted(change.getId(), scenario, reason));
       return false;
     }
@@ -330,8 +329,8 @@ final class ChangeOperator {
             State.valueOf(status.state().name()),
             Set.of("VOTING", "APPLYING").contains(status.phase()),
             Objects.toString(status.strategy(), "")
-                + (status.moves().isEmpty() ? "" : " with moves"),
-            Objects.toString(status.reason(), ""));
+                + (status.moves().isEmpty() ? "" : " with moves") + (status.tables().size() > 1 ? " on two tables" : ""),
+            Objects.toString(status.reason(), ""), status.tables().size());
     recorder.replies().add(reply);
     if (reply.state() == State.COMMITTED) {
       committedMoves.put(change.number(), status.moves());

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 
 /**
  * The table under test and its keys. Every change redefines the column {@code marker} as its own
- * number, so each returned row identifies the schema of the shard that produced it. Thread-safe.
+ * number, so each returned row identifies the schema of the shard that produced it. Some changes also redefine {@code group_marker} in this table and in the table {@code paired}. Thread-safe.
  */
 final class ChaosTable {
   /**
@@ -27,6 +27,7 @@ final class ChaosTable {
 
   static final int INITIAL_ROWS_PER_PARTITION = 100;
 
+  private static final int PAIRED_PARTITION_COUNT = 3;
   private static final int PINNED_KEY_COUNT = 3;
   private static final int HOT_PARTITION_COUNT = 12;
   private static final int HOT_KEYS_PER_PARTITION = 2;
@@ -64,7 +65,7 @@ final class ChaosTable {
         """
         CREATE TABLE chaos (
           id bigint, day int, value bigint NOT NULL, marker bigint NOT NULL DEFAULT 0,
-          PRIMARY KEY (id, day)
+          group_marker bigint DEFAULT 0, PRIMARY KEY (id, day)
         ) PARTITION BY RANGE (day)
         """);
     Jdbc.execute(
@@ -72,6 +73,11 @@ final class ChaosTable {
         IntStream.range(0, initialPartitionCount)
             .mapToObj(ChaosTable::formatPartitionSql)
             .collect(Collectors.joining(";")));
+    Jdbc.execute(connection, "CREATE TABLE paired (day int PRIMARY KEY, group_marker bigint DEFAULT 0) PARTITION BY RANGE (day)");
+    for (int day = 0; day < PAIRED_PARTITION_COUNT; day++) {
+      Jdbc.execute(connection, "CREATE TABLE paired_%1$d PARTITION OF paired FOR VALUES FROM (%1$d) TO (%1$d + 1)".formatted(day));
+      Jdbc.execute(connection, "INSERT INTO paired VALUES (" + day + ")");
+    }
   }
 
   /** Adds the next day, which moves most inserts to another shard. Repeatable after a failure. */
@@ -103,7 +109,17 @@ final class ChaosTable {
             ";",
             "ALTER TABLE chaos DROP COLUMN marker, ADD COLUMN marker bigint " + definition,
             "DROP INDEX IF EXISTS " + ShardContents.formatIndexName(committedNumber),
-            getIndexDefinition(number).formatted(ShardContents.formatIndexName(number))));
+            getIndexDefinition(number).formatted(ShardContents.formatIndexName(number)), formatGroupSql(number))); }
+
+  /** Two of five changes include the second table, and one of those rewrites it. */
+  private static String formatGroupSql(long number) {
+    if (number % 5 >= 2) {
+      return "";
+    }
+    String format = "ALTER TABLE %s DROP COLUMN group_marker, ADD COLUMN group_marker bigint %s;";
+    String constant = "DEFAULT " + number;
+    return format.formatted("chaos", constant)
+        + format.formatted("paired", number % 5 == 0 && !createsUniqueIndex(number) ? "GENERATED ALWAYS AS (" + number + " + 0 * day) STORED" : constant);
   }
 
   static boolean createsUniqueIndex(long number) {

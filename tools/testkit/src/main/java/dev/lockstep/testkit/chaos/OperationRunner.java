@@ -144,6 +144,18 @@ final class OperationRunner {
         queryValues(sql, ChaosTable.DAY_LIMIT).stream().mapToLong(count -> count).sum();
   }
 
+  /** Records a second marker if the schemas of the two tables belong to different changes. */
+  void joinTables(long key) throws SQLException {
+    markers.addAll(
+        queryValues(
+            """
+            SELECT marker, marker + paired.group_marker - chaos.group_marker
+            FROM chaos CROSS JOIN paired WHERE id = ? AND chaos.day = ?
+            """,
+            key,
+            ChaosTable.getDay(key)));
+  }
+
   /** Records the first column as schema markers, and returns the second. */
   private List<Long> queryValues(String sql, Object... parameters) throws SQLException {
     return Jdbc.queryList(

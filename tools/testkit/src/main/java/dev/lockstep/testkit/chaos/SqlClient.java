@@ -83,9 +83,8 @@ final class SqlClient {
                 table,
                 new Profile(List.of(kind), List.of(gateway), table::selectSharedKey),
                 recorder,
-                new Random(++seed)));
-      }
-    }
+                new Random(++seed))); } }
+    clients.add(new SqlClient(table, new Profile(List.of(Kind.JOIN), gateways, table::selectSharedKey), recorder, new Random(++seed)));
     return clients;
   }
 
@@ -137,7 +136,8 @@ final class SqlClient {
       case SNAPSHOT_READ -> readSnapshot(runner, table.selectKeyGroup(random));
       case DELETE -> runner.deleteRow(deletableKeys.remove());
       case READ -> runner.readRow(sharedKeys.applyAsLong(random));
-      case SCAN -> runner.scanPartitions(random.nextBoolean());
+      case JOIN -> runner.joinTables(sharedKeys.applyAsLong(random));
+ case SCAN -> runner.scanPartitions(random.nextBoolean());
       case TRANSACTION -> runTransaction(runner);
     }
   }

@@ -1,11 +1,15 @@
 package dev.lockstep.testkit.history;
 
+import dev.lockstep.core.OptionalField;
+import dev.lockstep.core.model.ChangeGroup;
+import java.util.List;
 /**
  * One answer to a submission, control command or status request.
  *
  * @param number increases with each submission; the schema of the change returns it in every row
  * @param voting whether the reported phase was the vote or a later one
  * @param reason the cause of REFUSED or ABORTED, and otherwise empty
+ * @param tableCount 0 if the reply names no table
  */
 public record ChangeReply(
     long number,
@@ -14,8 +18,7 @@ public record ChangeReply(
     State state,
     boolean voting,
     String strategy,
-    String reason) {
-  /** What the operator does. */
+    String reason, @OptionalField int tableCount) { /** What the operator does. */
   public enum Scenario {
     /** Requests a rewrite by throttled copy. */
     REWRITE,
@@ -47,6 +50,11 @@ public record ChangeReply(
     COMMITTED,
     ABORTED,
     UNKNOWN
+  }
+
+  /** Returns the ids under which the shards know the change. */
+  public List<String> listMemberIds() {
+    return ChangeGroup.createChangeIds(formatId(number), Math.max(tableCount, 1));
   }
 
   public static String formatId(long number) {

@@ -34,8 +34,9 @@ public record Operation(
     SCAN,
     CROSS_SHARD_UPSERT,
     /** One query, or a REPEATABLE READ transaction, that reads keys of several shards. */
-    SNAPSHOT_READ
-  }
+    SNAPSHOT_READ,
+ /** One query on two tables. */
+ JOIN }
 
   /** A FAILED operation must have no effect; an UNKNOWN one may take effect at any later time. */
   public enum Outcome {

@@ -47,7 +47,7 @@ record ShardCheck(History history, List<Violation> violations) {
               .formatted(shard.markers(), shard.indexes(), newest));
     }
     Set<String> expectedIds =
-        committed.stream().map(ChangeReply::formatId).collect(Collectors.toSet());
+        history.listCommits().stream().flatMap(commit -> commit.listMemberIds().stream()).collect(Collectors.toSet());
     if (!expectedIds.equals(Set.copyOf(shard.committedChangeIds()))) {
       addViolation(
           "P3",
@@ -81,21 +81,22 @@ record ShardCheck(History history, List<Violation> violations) {
       }
     }
     for (ChangeReply outcome : outcomes) {
-      List<String> steps =
-          Objects.requireNonNullElse(
-              stepsById.remove(ChangeReply.formatId(outcome.number())), List.of());
-      boolean committed = outcome.state() == ChangeReply.State.COMMITTED;
-      boolean accepted =
-          outcome.state() != ChangeReply.State.REFUSED
-              && !outcome.reason().equals("never submitted");
-      if (!accepted && !steps.isEmpty()) {
-        addViolation("P8", shard, "applied " + steps + " for " + outcome);
-      } else if (committed ? !steps.equals(COMMIT_STEPS) : !ABORT_STEPS.contains(steps)) {
-        addViolation("P1", shard, "applied " + steps + " for " + outcome);
+      for (String memberId : outcome.listMemberIds()) {
+        checkSteps(shard, outcome, Objects.requireNonNullElse(stepsById.remove(memberId), List.of()));
       }
     }
     if (!stepsById.isEmpty()) {
       addViolation("P8", shard, "applied steps of changes without an outcome: " + stepsById);
+    }
+  }
+
+  private void checkSteps(ShardContents shard, ChangeReply outcome, List<String> steps) {
+    boolean committed = outcome.state() == ChangeReply.State.COMMITTED;
+    boolean accepted = outcome.state() != ChangeReply.State.REFUSED && !outcome.reason().equals("never submitted");
+    if (!accepted && !steps.isEmpty()) {
+      addViolation("P8", shard, "applied " + steps + " for " + outcome);
+    } else if (committed ? !steps.equals(COMMIT_STEPS) : !ABORT_STEPS.contains(steps)) {
+      addViolation("P1", shard, "applied " + steps + " for " + outcome);
     }
   }
 

@@ -115,8 +115,7 @@ final class HistoryBuilder {
             createInterval(endSecond - 1, endSecond),
             state,
             voting,
-            "COPY",
-            "cancelled"));
+            "COPY", "cancelled", 1));
     return this;
   }
 
@@ -146,8 +145,7 @@ final class HistoryBuilder {
             createInterval(endSecond - 1, endSecond),
             state,
             true,
-            "COPY",
-            reason));
+            "COPY", reason, 1));
     return this;
   }
 
