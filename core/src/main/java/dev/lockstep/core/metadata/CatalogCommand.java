@@ -1,8 +1,8 @@
 package dev.lockstep.core.metadata;
 
-import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.TypeName;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.DiscreteBound;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionedRange;

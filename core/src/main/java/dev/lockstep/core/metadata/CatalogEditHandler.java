@@ -43,8 +43,8 @@ final class CatalogEditHandler {
   }
 
   /**
-   * Applies an edit that has waited for its change. It omits what other clients have done meanwhile,
-   * and follows the partitions that have moved.
+   * Applies an edit that has waited for its change. It omits what other clients have done
+   * meanwhile, and follows the partitions that have moved.
    */
   static @Nullable Rejected applyDeferredEdit(MetadataState state, CatalogEdit edit) {
     return applyEdit(
@@ -52,16 +52,26 @@ final class CatalogEditHandler {
         new CatalogEdit(
             edit.creations().stream().map(creation -> omitExisting(state, creation)).toList(),
             edit.drops().stream()
-                .flatMap(drop -> state.catalog.findTable(drop.tableId()).flatMap(table -> resolveDrop(table, drop)).stream())
+                .flatMap(
+                    drop ->
+                        state
+                            .catalog
+                            .findTable(drop.tableId())
+                            .flatMap(table -> resolveDrop(table, drop))
+                            .stream())
                 .toList()));
   }
 
-  private static CatalogEdit.Creation omitExisting(MetadataState state, CatalogEdit.Creation creation) {
-    List<Partition> existing = state.catalog.findTable(creation.tableId()).map(Table::partitions).orElse(List.of());
+  private static CatalogEdit.Creation omitExisting(
+      MetadataState state, CatalogEdit.Creation creation) {
+    List<Partition> existing =
+        state.catalog.findTable(creation.tableId()).map(Table::partitions).orElse(List.of());
     return new CatalogEdit.Creation(
         creation.tableId(),
         creation.partitions().stream()
-            .filter(partition -> existing.stream().noneMatch(createRequest(partition)::matchesPartition))
+            .filter(
+                partition ->
+                    existing.stream().noneMatch(createRequest(partition)::matchesPartition))
             .toList());
   }
 
@@ -81,22 +91,35 @@ final class CatalogEditHandler {
 
   private static @Nullable Rejected applyEdit(MetadataState state, CatalogEdit edit) {
     for (CatalogEdit.Creation creation : edit.creations()) {
-      List<NewPartition> requests = creation.partitions().stream().map(CatalogEditHandler::createRequest).toList();
+      List<NewPartition> requests =
+          creation.partitions().stream().map(CatalogEditHandler::createRequest).toList();
       if (!requests.isEmpty()
-          && new CatalogHandler(state).createPartitions(creation.tableId(), requests) instanceof Rejected rejection) {
+          && new CatalogHandler(state).createPartitions(creation.tableId(), requests)
+              instanceof Rejected rejection) {
         return rejection;
       }
     }
     List<RelationId> targets =
-        edit.drops().stream().map(drop -> new RelationId(drop.tableId(), drop.partitionId())).distinct().toList();
+        edit.drops().stream()
+            .map(drop -> new RelationId(drop.tableId(), drop.partitionId()))
+            .distinct()
+            .toList();
     return !targets.isEmpty()
-            && new DropHandler(state).dropRelations(targets, DropHandler.Mode.DROP_AND_CONFIRM) instanceof Rejected rejection
+            && new DropHandler(state).dropRelations(targets, DropHandler.Mode.DROP_AND_CONFIRM)
+                instanceof Rejected rejection
         ? rejection
         : null;
   }
 
   private static NewPartition createRequest(Partition partition) {
     return new NewPartition(
-        partition.name(), partition.lowerBound(), partition.upperBound(), null, true, partition.discreteBound(), partition.parent(), false);
+        partition.name(),
+        partition.lowerBound(),
+        partition.upperBound(),
+        null,
+        true,
+        partition.discreteBound(),
+        partition.parent(),
+        false);
   }
 }

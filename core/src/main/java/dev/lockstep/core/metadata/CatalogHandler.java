@@ -1,10 +1,10 @@
 package dev.lockstep.core.metadata;
 
-import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
 import dev.lockstep.core.metadata.CatalogCommand.RelationId;
 import dev.lockstep.core.metadata.CommandResult.Rejected;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangeState;
@@ -62,7 +62,8 @@ final class CatalogHandler {
                   drop.recordsDrop() ? DropHandler.Mode.DROP : DropHandler.Mode.KEEP);
           case CatalogCommand.DropRelations drop ->
               drops.dropRelations(drop.targets(), DropHandler.Mode.DROP_AND_CONFIRM);
-          case CatalogCommand.EditCatalog(_, CatalogEdit edit) -> CatalogEditHandler.applyAtomically(state, edit);
+          case CatalogCommand.EditCatalog(_, CatalogEdit edit) ->
+              CatalogEditHandler.applyAtomically(state, edit);
           case CatalogCommand.RaiseMinimumVersion _ -> raiseMinimumVersion();
         };
     if (result instanceof CommandResult.Accepted) {
@@ -100,7 +101,11 @@ final class CatalogHandler {
         .orElseGet(() -> rejectUnknownTable(tableId));
   }
 
-  CommandResult createPartitions(long tableId, List<NewPartition> requests) { Rejected frozen = checkPartitionsUnfrozen(tableId); return frozen == null ? applyToTable(tableId, table -> createPartitions(table, requests)) : frozen;
+  CommandResult createPartitions(long tableId, List<NewPartition> requests) {
+    Rejected frozen = checkPartitionsUnfrozen(tableId);
+    return frozen == null
+        ? applyToTable(tableId, table -> createPartitions(table, requests))
+        : frozen;
   }
 
   /** Returns why no partition of a table can be created or dropped, or null if one can. */

@@ -1,12 +1,12 @@
 package dev.lockstep.core.metadata;
 
 import dev.lockstep.core.OptionalField;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.TypeName;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commands on a change that require no coordinator epoch. The result is ChangeResult or Rejected. A
@@ -39,7 +39,10 @@ public sealed interface ChangeCommand extends Command {
       String changeId,
       List<String> statements,
       List<Member> members,
-      ChangeOptions options, long timestampMillis, @OptionalField @Nullable CatalogEdit catalogEdit) implements ChangeCommand {
+      ChangeOptions options,
+      long timestampMillis,
+      @OptionalField @Nullable CatalogEdit catalogEdit)
+      implements ChangeCommand {
     public record Member(long tableId, long sourceVersion, ChangePlan plan) {}
   }
 

@@ -1,14 +1,14 @@
 package dev.lockstep.core.metadata;
 
-import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.AbortReasons;
-import java.util.Objects;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TimelineEvent;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The only code that writes a decision. */
@@ -17,7 +17,9 @@ final class DecisionSlot {
 
   /**
    * Writes the decision of {@code change} and its group unless it has one, and returns the change
-   * with whichever decision the slot holds. A COMMIT publishes the new schema versions and applies the catalog edit in the same log entry. If the edit is rejected, the vote closes or the change aborts instead.
+   * with whichever decision the slot holds. A COMMIT publishes the new schema versions and applies
+   * the catalog edit in the same log entry. If the edit is rejected, the vote closes or the change
+   * aborts instead.
    */
   static CommandResult writeOnce(
       MetadataState state,
@@ -28,7 +30,8 @@ final class DecisionSlot {
     if (change.decision() != null) {
       return new CommandResult.ChangeResult(change);
     }
-    CatalogEdit edit = outcome == Outcome.COMMIT ? CatalogEditHandler.findEdit(state, change) : null;
+    CatalogEdit edit =
+        outcome == Outcome.COMMIT ? CatalogEditHandler.findEdit(state, change) : null;
     if (edit == null) {
       return writeDecision(state, change, outcome, reason, timestampMillis);
     }
@@ -48,7 +51,11 @@ final class DecisionSlot {
   }
 
   private static CommandResult writeDecision(
-      MetadataState state, Change change, Outcome outcome, @Nullable String reason, long timestampMillis) {
+      MetadataState state,
+      Change change,
+      Outcome outcome,
+      @Nullable String reason,
+      long timestampMillis) {
     if (outcome == Outcome.COMMIT) {
       for (Change member : state.listMembers(change)) {
         Table table = state.catalog.findTable(member.tableId()).orElseThrow();

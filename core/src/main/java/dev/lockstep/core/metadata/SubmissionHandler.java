@@ -1,10 +1,10 @@
 package dev.lockstep.core.metadata;
 
-import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.metadata.ChangeCommand.Submit;
 import dev.lockstep.core.metadata.ChangeCommand.SubmitGroup;
 import dev.lockstep.core.metadata.CommandResult.ChangeResult;
 import dev.lockstep.core.metadata.CommandResult.Rejected;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.ChangeOptions;
@@ -49,7 +49,10 @@ record SubmissionHandler(MetadataState state) {
             "change %s needs the id %s for one of its tables, but that id was already used"
                 .formatted(command.changeId(), changeId));
       }
-      var group = members.isEmpty() ? new ChangeGroup(changeIds, command.statements(), command.catalogEdit()) : new ChangeGroup(changeIds, List.of(), null);
+      var group =
+          members.isEmpty()
+              ? new ChangeGroup(changeIds, command.statements(), command.catalogEdit())
+              : new ChangeGroup(changeIds, List.of(), null);
       members.add(
           new Submit(
               changeId,
@@ -65,12 +68,15 @@ record SubmissionHandler(MetadataState state) {
       if (new SubmissionHandler(trial).submitMembers(members) instanceof ChangeResult) {
         Rejected rejection = CatalogEditHandler.applyDeferredEdit(trial, edit);
         // A change of a dropped table can run for hours, but a vote and a drop end soon.
-        if (rejection != null && (!CatalogEditHandler.isTemporary(rejection) || rejection.code() == RejectionCode.CHANGE_IN_PROGRESS)) {
+        if (rejection != null
+            && (!CatalogEditHandler.isTemporary(rejection)
+                || rejection.code() == RejectionCode.CHANGE_IN_PROGRESS)) {
           return rejection;
         }
       }
     }
-    return submitMembers(members); }
+    return submitMembers(members);
+  }
 
   private CommandResult submitMembers(List<Submit> members) {
     Set<String> newIndexNames = new HashSet<>();

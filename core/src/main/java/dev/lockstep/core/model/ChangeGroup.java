@@ -1,13 +1,13 @@
 package dev.lockstep.core.model;
 
 import dev.lockstep.core.OptionalField;
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins one {@link Change} per table into a change with one vote and one decision. Clients know
@@ -17,7 +17,11 @@ import java.util.stream.IntStream;
  * @param statements those of all members in the submitted order; empty except in the first member
  * @param catalogEdit what the COMMIT also creates and drops; null except in the first member
  */
-public record ChangeGroup(List<String> changeIds, List<String> statements, @OptionalField @Nullable CatalogEdit catalogEdit) { /** Each member has its own connections, builds and lock attempts on every shard. */
+public record ChangeGroup(
+    List<String> changeIds,
+    List<String> statements,
+    @OptionalField @Nullable CatalogEdit catalogEdit) {
+  /** Each member has its own connections, builds and lock attempts on every shard. */
   public static final int MAX_TABLE_COUNT = 16;
 
   /** Divides {@code elements} by the group of their change, and preserves their order. */

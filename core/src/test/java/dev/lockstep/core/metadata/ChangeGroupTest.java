@@ -1,17 +1,17 @@
 package dev.lockstep.core.metadata;
 
-import dev.lockstep.core.model.CatalogEdit;
-import dev.lockstep.core.model.Partition;
 import static dev.lockstep.core.metadata.MetadataFixture.SHARD_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.metadata.ChangeCommand.SubmitGroup;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableDefinition;
@@ -44,9 +44,12 @@ class ChangeGroupTest {
         Arrays.stream(tableIds)
             .mapToObj(tableId -> new SubmitGroup.Member(tableId, 1, plan))
             .toList(),
-        ChangeOptions.DEFAULT, 0, null); }
+        ChangeOptions.DEFAULT,
+        0,
+        null);
+  }
 
- private List<Change> getMembers() {
+  private List<Change> getMembers() {
     return metadata.machine.query(new Query.GetChange("a")).changes();
   }
 
@@ -94,11 +97,12 @@ class ChangeGroupTest {
 
   @Test
   void commitAppliesTheEditOrDoesNotCommit() {
-    createPartition( "old", 0);
+    createPartition("old", 0);
     openVoteWithEdit();
     assertThat(listPartitionNames()).containsExactly("old");
 
-    metadata.apply(new ChangeCommand.Submit("other", 2, 1, ChangePlan.EMPTY, ChangeOptions.DEFAULT, 0));
+    metadata.apply(
+        new ChangeCommand.Submit("other", 2, 1, ChangePlan.EMPTY, ChangeOptions.DEFAULT, 0));
     metadata.apply(new CoordinatorCommand.RecordIntents(1, "other", SHARD_IDS, 0));
     metadata.apply(new CoordinatorCommand.OpenVote(1, "other", 0));
     metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 0));
@@ -107,7 +111,7 @@ class ChangeGroupTest {
 
     metadata.apply(new ChangeCommand.Cancel("other", "cancelled", 0));
     // Another client has created the same partition.
-    createPartition( "new", 1);
+    createPartition("new", 1);
     metadata.apply(new CoordinatorCommand.OpenVote(1, "a", 0));
     metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 1));
     assertThat(metadata.getTable().schemaVersion()).isEqualTo(2);
@@ -116,9 +120,9 @@ class ChangeGroupTest {
 
   @Test
   void conflictingPartitionAbortsTheChangeAndItsDrop() {
-    createPartition( "old", 0);
+    createPartition("old", 0);
     openVoteWithEdit();
-    createPartition( "conflicting", 1);
+    createPartition("conflicting", 1);
 
     metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 0));
 
@@ -133,17 +137,29 @@ class ChangeGroupTest {
         new CatalogEdit(
             List.of(new CatalogEdit.Creation(2, List.of(new Partition(0, "new", 1, 2, 0)))),
             List.of(new CatalogEdit.Drop(2, 99L, "old")));
-    metadata.apply(new SubmitGroup("a", List.of(), createGroup("a", "DDL", 1).members(), ChangeOptions.DEFAULT, 0, edit));
+    metadata.apply(
+        new SubmitGroup(
+            "a", List.of(), createGroup("a", "DDL", 1).members(), ChangeOptions.DEFAULT, 0, edit));
     metadata.apply(new CoordinatorCommand.RecordIntents(1, "a", SHARD_IDS, 0));
     metadata.apply(new CoordinatorCommand.OpenVote(1, "a", 0));
   }
 
   private void createPartition(String name, long day) {
-    metadata.apply(new CatalogCommand.CreatePartitions(name, 2, List.of(new CatalogCommand.NewPartition(name, day, day + 1, null))));
+    metadata.apply(
+        new CatalogCommand.CreatePartitions(
+            name, 2, List.of(new CatalogCommand.NewPartition(name, day, day + 1, null))));
   }
 
   private List<String> listPartitionNames() {
-    return metadata.machine.query(new Query.GetCatalog()).findTable(2).orElseThrow().partitions().stream().map(Partition::name).toList();
+    return metadata
+        .machine
+        .query(new Query.GetCatalog())
+        .findTable(2)
+        .orElseThrow()
+        .partitions()
+        .stream()
+        .map(Partition::name)
+        .toList();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.lockstep.client;
 
-import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.SqlState;
@@ -8,6 +7,7 @@ import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.RejectionCode;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
@@ -131,13 +131,18 @@ public final class ChangeClient {
    *
    * @param edit what the COMMIT also creates and drops
    */
-  public ChangeCommand prepareChange(ChangeRequest request, @Nullable CatalogEdit edit) throws InterruptedException {
+  public ChangeCommand prepareChange(ChangeRequest request, @Nullable CatalogEdit edit)
+      throws InterruptedException {
     Optional<ChangeCommand> repeated = findRepeatedSubmission(request);
     try {
       return repeated.isPresent()
           ? repeated.get()
           : prepareSubmission(
-              request.changeId(), request.statements(), request.options(), previewChange(request), edit);
+              request.changeId(),
+              request.statements(),
+              request.options(),
+              previewChange(request),
+              edit);
     } catch (SqlException refusal) {
       // A concurrent request with the same id can be the cause of the refusal.
       return findRepeatedSubmission(request).orElseThrow(() -> refusal);
@@ -293,7 +298,9 @@ public final class ChangeClient {
   private static ChangeCommand prepareSubmission(
       String changeId,
       List<String> statements,
-      ChangeOptions requested, List<ChangePreview> previews, @Nullable CatalogEdit edit) {
+      ChangeOptions requested,
+      List<ChangePreview> previews,
+      @Nullable CatalogEdit edit) {
     ChangePreview first = previews.getFirst();
     checkDiskSpace(first);
     // A shard measures the writes of all its tables together.
@@ -315,7 +322,10 @@ public final class ChangeClient {
                 preview ->
                     new ChangeCommand.SubmitGroup.Member(
                         preview.table().tableId(), preview.table().schemaVersion(), preview.plan()))
-            .toList(), options, timestampMillis, edit);
+            .toList(),
+        options,
+        timestampMillis,
+        edit);
   }
 
   /** Applies a control command and returns the resulting status. */

@@ -32,7 +32,8 @@ final class CommandSenders {
       case CatalogCommand.CreateTable _,
           CatalogCommand.CreatePartitionedRange _,
           CatalogCommand.DropTable _,
-          CatalogCommand.DropRelations _, CatalogCommand.EditCatalog _,
+          CatalogCommand.DropRelations _,
+          CatalogCommand.EditCatalog _,
           ChangeCommand.Submit _,
           ChangeCommand.SubmitGroup _,
           ChangeCommand.Cancel _ ->

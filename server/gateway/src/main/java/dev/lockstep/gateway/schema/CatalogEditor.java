@@ -179,7 +179,9 @@ record CatalogEditor(Session session, String lastRequestId, long startVersion) {
       }
       return;
     }
-    awaitPartitions(table, partitions.stream().map(CatalogCommand.NewPartition::name).collect(Collectors.toSet()));
+    awaitPartitions(
+        table,
+        partitions.stream().map(CatalogCommand.NewPartition::name).collect(Collectors.toSet()));
   }
 
   /** Waits until the owners have created the recorded partitions {@code names}. */
@@ -232,7 +234,8 @@ record CatalogEditor(Session session, String lastRequestId, long startVersion) {
   }
 
   /** Returns the partitions that do not exist yet. All {@code statements} have one parent. */
-  List<CatalogCommand.NewPartition> evaluatePartitions(Table table, List<Statement.CreatePartition> statements) {
+  List<CatalogCommand.NewPartition> evaluatePartitions(
+      Table table, List<Statement.CreatePartition> statements) {
     NameResolver.RangeRelation range = getRouter().findRange(statements.getFirst().parent());
     PartitionedRange parent = range == null ? null : range.range();
     Set<String> usedNames =

@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.schema;
 
-import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.ChangeStatus;
@@ -8,6 +7,7 @@ import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.model.AbortReasons;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.rpc.RpcException;
@@ -39,7 +39,8 @@ record ChangeRunner(Session session) {
                   changeId,
                   listTexts(statements),
                   session.getSessionSettings().getDdlValues(),
-                  ChangeOptions.DEFAULT), edit);
+                  ChangeOptions.DEFAULT),
+              edit);
     } catch (MetadataUnavailableException failure) {
       status = ChangeStatus.ofUnknown(changeId, failure);
     } catch (InterruptedException interruption) {
@@ -62,7 +63,8 @@ record ChangeRunner(Session session) {
     }
   }
 
-  private ChangeStatus submitAndWait(ChangeRequest request, @Nullable CatalogEdit edit) throws InterruptedException {
+  private ChangeStatus submitAndWait(ChangeRequest request, @Nullable CatalogEdit edit)
+      throws InterruptedException {
     ChangeClient changes = session.getServices().changes();
     ChangeCommand submission =
         session.getCancellation().awaitResult(() -> changes.prepareChange(request, edit));

@@ -1,11 +1,11 @@
 package dev.lockstep.gateway.schema;
 
-import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.client.DropVote;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.CatalogCommand.RelationId;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.DropRecord;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.gateway.session.Backoff;
@@ -87,7 +87,8 @@ public final class DropExecutor {
         }
         continue;
       }
-      wait.awaitRetry("the vote of a change of its table"); }
+      wait.awaitRetry("the vote of a change of its table");
+    }
     awaitCompletion(editor, targets);
   }
 
@@ -97,7 +98,10 @@ public final class DropExecutor {
     return new QueuedEdit.Part(
         List.of(),
         targets.stream()
-            .map(target -> new CatalogEdit.Drop(target.id().tableId(), target.id().partitionId(), target.name()))
+            .map(
+                target ->
+                    new CatalogEdit.Drop(
+                        target.id().tableId(), target.id().partitionId(), target.name()))
             .toList(),
         () -> new DropWait(session).awaitApproval(createVote(targets)),
         editor -> awaitCompletion(editor, targets));
@@ -177,7 +181,8 @@ public final class DropExecutor {
       if (range != null) {
         targets.add(
             new DropTarget(
-                new RelationId(range.table().tableId(), range.range().partitionId()), name.name(),
+                new RelationId(range.table().tableId(), range.range().partitionId()),
+                name.name(),
                 range.table().findPartitions(range.range().lowerBound())));
       } else if (relation != null) {
         if (relation.partition() == null && relation.table().isAdopted()) {
@@ -195,7 +200,9 @@ public final class DropExecutor {
             partition == null
                 ? new DropTarget(new RelationId(tableId, null), name.name(), List.of())
                 : new DropTarget(
-                    new RelationId(tableId, partition.partitionId()), name.name(), List.of(partition)));
+                    new RelationId(tableId, partition.partitionId()),
+                    name.name(),
+                    List.of(partition)));
       } else if (skipsMissing) {
         missingNames.add(name);
       } else {

@@ -1,44 +1,28 @@
 package dev.lockstep.gateway.schema;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.MetadataUnavailableException;
-import dev.lockstep.core.SqlState;
-import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.gateway.schema.MigrationPlanner.Step;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.SessionSettings;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.gateway.session.Transaction.QueuedStatement;
+import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.RpcException;
-import dev.lockstep.sql.Lexer;
-import dev.lockstep.sql.Parameter;
-import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
-import dev.lockstep.sql.Token;
-import dev.lockstep.sql.catalog.CatalogRead;
-import dev.lockstep.sql.query.ManagedRelation;
-import dev.lockstep.sql.query.NameResolver;
-import dev.lockstep.sql.query.ParsedQuery;
-import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.PostgresException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.core.model.Catalog;
 import java.util.Objects;
-import dev.lockstep.rpc.NodeHealth;
-import dev.lockstep.gateway.schema.MigrationPlanner.Step;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /** Applies the steps of one transaction's DDL. Each is atomic; their sequence is not. Used once. */
 final class MigrationExecutor {
   private final Session session;
@@ -50,13 +34,15 @@ final class MigrationExecutor {
    * @param drop null unless the step is one DROP TABLE
    * @param edit null unless the step has edits
    */
-  private record PreparedStep(Step step, SessionSettings settings, @Nullable DropExecutor drop, @Nullable QueuedEdit edit) {
+  private record PreparedStep(
+      Step step, SessionSettings settings, @Nullable DropExecutor drop, @Nullable QueuedEdit edit) {
     List<Statement> listStatements() {
       return step.statements().stream().map(QueuedStatement::statement).toList();
     }
 
     boolean dropsOnly() {
-      return drop != null || (edit != null && step.statements().isEmpty() && edit.getEdit().creations().isEmpty());
+      return drop != null
+          || (edit != null && step.statements().isEmpty() && edit.getEdit().creations().isEmpty());
     }
 
     String generateId() {
@@ -67,24 +53,39 @@ final class MigrationExecutor {
   MigrationExecutor(Session session, List<QueuedStatement> statements) {
     this.session = session;
     Catalog catalog = session.getServices().statements().getRouter().getCatalog();
-    List<PreparedStep> combined = prepareSteps(MigrationPlanner.planSteps(statements, catalog, true));
+    List<PreparedStep> combined =
+        prepareSteps(MigrationPlanner.planSteps(statements, catalog, true));
     boolean isPossible =
         combined.stream()
             .map(PreparedStep::edit)
             .filter(Objects::nonNull)
-            .noneMatch(edit -> edit.dependsOnDrop(catalog) || session.getServices().shardClient().hasOutdatedNode(NodeHealth::supportsGroups));
-    steps = isPossible ? combined : prepareSteps(MigrationPlanner.planSteps(statements, catalog, false));
+            .noneMatch(
+                edit ->
+                    edit.dependsOnDrop(catalog)
+                        || session
+                            .getServices()
+                            .shardClient()
+                            .hasOutdatedNode(NodeHealth::supportsGroups));
+    steps =
+        isPossible
+            ? combined
+            : prepareSteps(MigrationPlanner.planSteps(statements, catalog, false));
   }
 
   private List<PreparedStep> prepareSteps(List<Step> planned) {
     List<PreparedStep> prepared = new ArrayList<>();
     for (Step step : planned) {
-      QueuedStatement first = (step.statements().isEmpty() ? step.edits().getFirst() : step.statements()).getFirst();
+      QueuedStatement first =
+          (step.statements().isEmpty() ? step.edits().getFirst() : step.statements()).getFirst();
       prepared.add(
           new PreparedStep(
               step,
-              step.isChange() && !SharedObjectExecutor.isShared(first.statement()) ? new DdlSettings(session).selectSettings(step.statements()) : first.settings(),
-              step.edits().isEmpty() && first.statement() instanceof Statement.DropTable drop ? new DropExecutor(session, drop) : null,
+              step.isChange() && !SharedObjectExecutor.isShared(first.statement())
+                  ? new DdlSettings(session).selectSettings(step.statements())
+                  : first.settings(),
+              step.edits().isEmpty() && first.statement() instanceof Statement.DropTable drop
+                  ? new DropExecutor(session, drop)
+                  : null,
               step.edits().isEmpty() ? null : new QueuedEdit(session, step.edits())));
     }
     return prepared;
@@ -100,7 +101,9 @@ final class MigrationExecutor {
   void commitSteps() {
     Transaction transaction = session.getTransaction();
     boolean hasWrites = !transaction.getParticipants().getWrittenSessions().isEmpty();
-    if (steps.stream().map(PreparedStep::step).anyMatch(Step::isChange) && transaction.hasUsedAnyTable() && hasWrites) {
+    if (steps.stream().map(PreparedStep::step).anyMatch(Step::isChange)
+        && transaction.hasUsedAnyTable()
+        && hasWrites) {
       // No swap of that table could remove the locks of a prepared transaction.
       throw SqlException.createUnsupported(
           "a transaction that alters a sharded table and writes rows cannot use another sharded"
@@ -141,7 +144,11 @@ final class MigrationExecutor {
     for (PreparedStep prepared : steps.reversed()) {
       DropExecutor drop = prepared.drop();
       if (drop != null) {
-        runWithSettings(session, prepared.settings(), 1, () -> drop.awaitApproval(prepared.equals(steps.getFirst())));
+        runWithSettings(
+            session,
+            prepared.settings(),
+            1,
+            () -> drop.awaitApproval(prepared.equals(steps.getFirst())));
       } else if (prepared.edit() != null) {
         prepared.edit().awaitApproval();
       }
@@ -150,7 +157,10 @@ final class MigrationExecutor {
 
   /** This follows the commit of the writes, which a failure of the wait must not roll back. */
   private void awaitEdits() {
-    steps.stream().map(PreparedStep::edit).filter(Objects::nonNull).forEach(QueuedEdit::awaitCompletion);
+    steps.stream()
+        .map(PreparedStep::edit)
+        .filter(Objects::nonNull)
+        .forEach(QueuedEdit::awaitCompletion);
   }
 
   private void applySteps(List<String> commandIds) {
@@ -163,8 +173,15 @@ final class MigrationExecutor {
         if (prepared.edit() != null) {
           prepared.edit().awaitApproval();
         }
-        runWithSettings(session, prepared.settings(), prepared.step().countStatements(), () -> applyStep(prepared, commandId));
-      } catch (SqlException | PostgresException | MetadataUnavailableException | RpcException failure) {
+        runWithSettings(
+            session,
+            prepared.settings(),
+            prepared.step().countStatements(),
+            () -> applyStep(prepared, commandId));
+      } catch (SqlException
+          | PostgresException
+          | MetadataUnavailableException
+          | RpcException failure) {
         // Catalog DDL can fail after the metadata has recorded it.
         isRejected =
             prepared.step().isChange()
@@ -175,7 +192,8 @@ final class MigrationExecutor {
             : ClientErrors.translateFailure(failure)
                 .withField(
                     PostgresException.HINT_FIELD,
-                    "The first %d DDL statements on sharded tables have taken effect.".formatted(appliedCount));
+                    "The first %d DDL statements on sharded tables have taken effect."
+                        .formatted(appliedCount));
       } finally {
         if (!isRejected) {
           // A change can outlive a failure of this session, and needs its types.
@@ -188,11 +206,14 @@ final class MigrationExecutor {
   }
 
   /** As in PostgreSQL, each of {@code statementCount} statements has its own statement_timeout. */
-  static void runWithSettings(Session session, SessionSettings settings, int statementCount, Runnable action) {
+  static void runWithSettings(
+      Session session, SessionSettings settings, int statementCount, Runnable action) {
     SessionSettings currentSettings = session.getSessionSettings();
     try {
       session.setSessionSettings(settings);
-      session.getCancellation().startTimeout(settings.getTimeout("statement_timeout").multipliedBy(statementCount));
+      session
+          .getCancellation()
+          .startTimeout(settings.getTimeout("statement_timeout").multipliedBy(statementCount));
       action.run();
     } finally {
       session.setSessionSettings(currentSettings);
@@ -210,11 +231,15 @@ final class MigrationExecutor {
     CatalogEditor editor = new CatalogEditor(session, commandId);
     switch (statements.getFirst()) {
       case Statement.CreatePartitionedTable create -> editor.createTable(create);
-      case Statement.CreatePartition _ -> editor.createPartitions(statements.stream().map(Statement.CreatePartition.class::cast).toList());
+      case Statement.CreatePartition _ ->
+          editor.createPartitions(
+              statements.stream().map(Statement.CreatePartition.class::cast).toList());
       case Statement.DropTable _ -> requireNonNull(prepared.drop()).dropRelations(commandId);
       case Statement.Utility utility when SharedObjectExecutor.isShared(utility) ->
           new SharedObjectExecutor(session).commitStatements(prepared.step().statements());
-      default -> new ChangeRunner(session).runChange(commandId, statements, edit == null ? null : edit.getEdit());
+      default ->
+          new ChangeRunner(session)
+              .runChange(commandId, statements, edit == null ? null : edit.getEdit());
     }
   }
 }

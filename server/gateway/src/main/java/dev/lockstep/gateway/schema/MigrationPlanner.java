@@ -1,44 +1,23 @@
 package dev.lockstep.gateway.schema;
 
-import static java.util.Objects.requireNonNull;
-import dev.lockstep.client.ChangeRequest;
-import dev.lockstep.client.DdlTransactionId;
-import dev.lockstep.client.MetadataUnavailableException;
-import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.Table;
-import dev.lockstep.gateway.session.ClientErrors;
-import dev.lockstep.gateway.session.Session;
-import dev.lockstep.gateway.session.SessionSettings;
-import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.gateway.session.Transaction.QueuedStatement;
-import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.Lexer;
-import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.QualifiedName;
-import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.Token;
-import dev.lockstep.sql.catalog.CatalogRead;
-import dev.lockstep.sql.query.ManagedRelation;
-import dev.lockstep.sql.query.NameResolver;
-import dev.lockstep.sql.query.ParsedQuery;
-import dev.lockstep.sql.route.Router;
-import dev.lockstep.wire.PostgresException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import dev.lockstep.core.model.Catalog;
-import dev.lockstep.core.model.CatalogEdit;
-import java.util.Map;
-import java.util.HashMap;
+
 /**
  * Divides the queued DDL of a transaction into the fewest atomic steps, as a pure function. All
  * statements that alter tables become one change, and its COMMIT also creates and drops the
@@ -50,8 +29,8 @@ final class MigrationPlanner {
   /**
    * DDL that takes effect atomically.
    *
-   * @param statements those of a change, of one catalog command or on shared objects. They are empty
-   *     if the step only has {@code edits}.
+   * @param statements those of a change, of one catalog command or on shared objects. They are
+   *     empty if the step only has {@code edits}.
    * @param edits each is one DROP TABLE, or consecutive partitions of one parent
    */
   record Step(List<QueuedStatement> statements, List<List<QueuedStatement>> edits) {
@@ -65,9 +44,12 @@ final class MigrationPlanner {
   }
 
   /** {@code combinesEdits} is false if each creation and drop must be a step of its own. */
-  static List<Step> planSteps(List<QueuedStatement> queued, Catalog catalog, boolean combinesEdits) {
-    List<QueuedStatement> remaining = filterStatements(queued, statement -> !SharedObjectExecutor.isShared(statement));
-    List<QueuedStatement> edited = combinesEdits ? findIndependentEdits(remaining, catalog) : List.of();
+  static List<Step> planSteps(
+      List<QueuedStatement> queued, Catalog catalog, boolean combinesEdits) {
+    List<QueuedStatement> remaining =
+        filterStatements(queued, statement -> !SharedObjectExecutor.isShared(statement));
+    List<QueuedStatement> edited =
+        combinesEdits ? findIndependentEdits(remaining, catalog) : List.of();
     List<List<QueuedStatement>> edits = groupCatalogStatements(edited);
     boolean hasChange = remaining.stream().anyMatch(element -> isChange(element.statement()));
     if (!hasChange && edits.size() < 2) {
@@ -91,8 +73,8 @@ final class MigrationPlanner {
   }
 
   /**
-   * A creation between two statements of a change precedes that change. A drop must not, because the
-   * change can fail, and a partition key can need the earlier statements.
+   * A creation between two statements of a change precedes that change. A drop must not, because
+   * the change can fail, and a partition key can need the earlier statements.
    */
   private static List<Step> orderSteps(List<QueuedStatement> statements) {
     List<Step> steps = new ArrayList<>();
@@ -103,7 +85,10 @@ final class MigrationPlanner {
         pending.add(queued);
         continue;
       }
-      if (!change.isEmpty() && pending.stream().map(QueuedStatement::statement).anyMatch(MigrationPlanner::followsChange)) {
+      if (!change.isEmpty()
+          && pending.stream()
+              .map(QueuedStatement::statement)
+              .anyMatch(MigrationPlanner::followsChange)) {
         steps.add(new Step(change, List.of()));
         change = new ArrayList<>();
       }
@@ -127,13 +112,15 @@ final class MigrationPlanner {
    * Returns the drops, and the partitions of tables that exist, unless any of them concerns a name
    * that another statement has.
    */
-  private static List<QueuedStatement> findIndependentEdits(List<QueuedStatement> statements, Catalog catalog) {
+  private static List<QueuedStatement> findIndependentEdits(
+      List<QueuedStatement> statements, Catalog catalog) {
     Set<String> newParents = new HashSet<>();
     List<QueuedStatement> edits = new ArrayList<>();
     for (QueuedStatement queued : statements) {
       switch (queued.statement()) {
         case Statement.CreatePartitionedTable create -> newParents.add(create.table().name());
-        case Statement.CreatePartition create when newParents.contains(create.parent().name()) -> newParents.add(create.partition().name());
+        case Statement.CreatePartition create when newParents.contains(create.parent().name()) ->
+            newParents.add(create.partition().name());
         case Statement.CreatePartition create when create.key() != null -> {
           return List.of();
         }
@@ -146,7 +133,9 @@ final class MigrationPlanner {
     }
     Map<String, QueuedStatement> editsByName = new HashMap<>();
     for (QueuedStatement edit : edits) {
-      if (listAffectedNames(edit.statement(), catalog).distinct().anyMatch(name -> editsByName.put(name, edit) != null)) {
+      if (listAffectedNames(edit.statement(), catalog)
+          .distinct()
+          .anyMatch(name -> editsByName.put(name, edit) != null)) {
         return List.of();
       }
     }
@@ -155,7 +144,9 @@ final class MigrationPlanner {
                 queued ->
                     Lexer.tokenize(queued.statement().sql()).stream()
                         .filter(Token::isIdentifier)
-                        .allMatch(token -> editsByName.getOrDefault(token.value(), queued).equals(queued)))
+                        .allMatch(
+                            token ->
+                                editsByName.getOrDefault(token.value(), queued).equals(queued)))
         ? edits
         : List.of();
   }
@@ -165,12 +156,16 @@ final class MigrationPlanner {
     if (edit instanceof Statement.CreatePartition create) {
       return Stream.of(create.partition().name());
     }
-    Set<String> dropped = ((Statement.DropTable) edit).tables().stream().map(QualifiedName::name).collect(Collectors.toSet());
+    Set<String> dropped =
+        ((Statement.DropTable) edit)
+            .tables().stream().map(QualifiedName::name).collect(Collectors.toSet());
     List<String> names = new ArrayList<>(dropped);
     for (Table table : catalog.tables()) {
       boolean dropsTable = dropped.contains(table.name());
       table.partitions().stream()
-          .filter(leaf -> dropsTable || (leaf.parent() != null && dropped.contains(leaf.parent().name())))
+          .filter(
+              leaf ->
+                  dropsTable || (leaf.parent() != null && dropped.contains(leaf.parent().name())))
           .forEach(leaf -> names.add(leaf.name()));
       if (dropsTable) {
         table.partitionedRanges().forEach(range -> names.add(range.name()));
@@ -180,7 +175,8 @@ final class MigrationPlanner {
     return names.stream();
   }
 
-  private static List<List<QueuedStatement>> groupCatalogStatements(List<QueuedStatement> statements) {
+  private static List<List<QueuedStatement>> groupCatalogStatements(
+      List<QueuedStatement> statements) {
     List<List<QueuedStatement>> groups = new ArrayList<>();
     for (QueuedStatement queued : statements) {
       if (groups.isEmpty() || !canShareCommand(groups.getLast().getLast(), queued)) {
@@ -200,8 +196,11 @@ final class MigrationPlanner {
         && first.settings().hasSameDdlValues(second.settings());
   }
 
-  private static List<QueuedStatement> filterStatements(List<QueuedStatement> queued, Predicate<Statement> condition) {
-    return queued.stream().filter(element -> condition.test(element.statement())).collect(Collectors.toCollection(ArrayList::new));
+  private static List<QueuedStatement> filterStatements(
+      List<QueuedStatement> queued, Predicate<Statement> condition) {
+    return queued.stream()
+        .filter(element -> condition.test(element.statement()))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   private static boolean isChange(Statement statement) {

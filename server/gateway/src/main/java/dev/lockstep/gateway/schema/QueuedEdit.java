@@ -1,45 +1,21 @@
 package dev.lockstep.gateway.schema;
 
-import static java.util.Objects.requireNonNull;
-import dev.lockstep.client.ChangeRequest;
-import dev.lockstep.client.DdlTransactionId;
-import dev.lockstep.client.MetadataUnavailableException;
-import dev.lockstep.core.SqlState;
-import dev.lockstep.core.model.Table;
-import dev.lockstep.gateway.session.ClientErrors;
-import dev.lockstep.gateway.session.Session;
-import dev.lockstep.gateway.session.SessionSettings;
-import dev.lockstep.gateway.session.Transaction;
-import dev.lockstep.gateway.session.Transaction.QueuedStatement;
-import dev.lockstep.rpc.RpcException;
-import dev.lockstep.sql.Lexer;
-import dev.lockstep.sql.Parameter;
-import dev.lockstep.sql.QualifiedName;
-import dev.lockstep.sql.SqlException;
-import dev.lockstep.sql.Statement;
-import dev.lockstep.sql.Token;
-import dev.lockstep.sql.catalog.CatalogRead;
-import dev.lockstep.sql.query.ManagedRelation;
-import dev.lockstep.sql.query.NameResolver;
-import dev.lockstep.sql.query.ParsedQuery;
-import dev.lockstep.sql.route.Router;
-import dev.lockstep.wire.PostgresException;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.Partition;
-import dev.lockstep.core.metadata.CatalogCommand;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.gateway.session.ClientErrors;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.gateway.session.Transaction.QueuedStatement;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
 /** The creations and drops of one {@link MigrationPlanner.Step}. Not thread-safe. */
 final class QueuedEdit {
   private final Session session;
@@ -53,7 +29,11 @@ final class QueuedEdit {
    * @param vote waits for the blockers of the drops, and has no effect
    * @param completion waits until the shards have applied the recorded edit
    */
-  record Part(List<CatalogEdit.Creation> creations, List<CatalogEdit.Drop> drops, Runnable vote, Consumer<CatalogEditor> completion) {}
+  record Part(
+      List<CatalogEdit.Creation> creations,
+      List<CatalogEdit.Drop> drops,
+      Runnable vote,
+      Consumer<CatalogEditor> completion) {}
 
   /** Resolves the names and evaluates the bounds, which has no effect. */
   QueuedEdit(Session session, List<List<QueuedStatement>> groups) {
@@ -65,7 +45,8 @@ final class QueuedEdit {
   private void prepareParts() {
     parts.clear();
     for (List<QueuedStatement> group : groups) {
-      MigrationExecutor.runWithSettings(session, group.getFirst().settings(), group.size(), () -> parts.add(preparePart(group)));
+      MigrationExecutor.runWithSettings(
+          session, group.getFirst().settings(), group.size(), () -> parts.add(preparePart(group)));
     }
   }
 
@@ -73,12 +54,20 @@ final class QueuedEdit {
     if (group.getFirst().statement() instanceof Statement.DropTable drop) {
       return new DropExecutor(session, drop).prepareEdit();
     }
-    List<Statement.CreatePartition> statements = group.stream().map(queued -> (Statement.CreatePartition) queued.statement()).toList();
+    List<Statement.CreatePartition> statements =
+        group.stream().map(queued -> (Statement.CreatePartition) queued.statement()).toList();
     CatalogEditor editor = new CatalogEditor(session);
     Table table = editor.resolveParent(statements.getFirst().parent());
-    List<Partition> partitions = editor.evaluatePartitions(table, statements).stream().map(request -> request.toPartition(0, 0)).toList();
+    List<Partition> partitions =
+        editor.evaluatePartitions(table, statements).stream()
+            .map(request -> request.toPartition(0, 0))
+            .toList();
     Set<String> names = partitions.stream().map(Partition::name).collect(Collectors.toSet());
-    return new Part(List.of(new CatalogEdit.Creation(table.tableId(), partitions)), List.of(), () -> {}, waiter -> waiter.awaitPartitions(table, names));
+    return new Part(
+        List.of(new CatalogEdit.Creation(table.tableId(), partitions)),
+        List.of(),
+        () -> {},
+        waiter -> waiter.awaitPartitions(table, names));
   }
 
   CatalogEdit getEdit() {
@@ -91,12 +80,25 @@ final class QueuedEdit {
   boolean dependsOnDrop(Catalog catalog) {
     CatalogEdit edit = getEdit();
     for (CatalogEdit.Creation creation : edit.creations()) {
-      Set<String> names = edit.drops().stream().filter(drop -> drop.tableId() == creation.tableId()).map(CatalogEdit.Drop::name).collect(Collectors.toSet());
+      Set<String> names =
+          edit.drops().stream()
+              .filter(drop -> drop.tableId() == creation.tableId())
+              .map(CatalogEdit.Drop::name)
+              .collect(Collectors.toSet());
       Table table = catalog.findTable(creation.tableId()).orElse(null);
       for (Partition created : creation.partitions()) {
         if (table != null
-            && (table.partitions().stream().anyMatch(leaf -> names.contains(leaf.name()) && (leaf.overlapsPartition(created) || leaf.hasSameParent(created)))
-                || table.partitionedRanges().stream().anyMatch(range -> names.contains(range.name()) && range.overlapsRange(created.lowerBound(), created.upperBound())))) {
+            && (table.partitions().stream()
+                    .anyMatch(
+                        leaf ->
+                            names.contains(leaf.name())
+                                && (leaf.overlapsPartition(created) || leaf.hasSameParent(created)))
+                || table.partitionedRanges().stream()
+                    .anyMatch(
+                        range ->
+                            names.contains(range.name())
+                                && range.overlapsRange(
+                                    created.lowerBound(), created.upperBound())))) {
           return true;
         }
       }
@@ -106,7 +108,8 @@ final class QueuedEdit {
 
   void awaitApproval() {
     for (int index = 0; !approved && index < parts.size(); index++) {
-      MigrationExecutor.runWithSettings(session, groups.get(index).getFirst().settings(), 1, parts.get(index).vote());
+      MigrationExecutor.runWithSettings(
+          session, groups.get(index).getFirst().settings(), 1, parts.get(index).vote());
     }
     approved = true;
   }

@@ -1,18 +1,10 @@
 package dev.lockstep.gateway.schema;
 
-import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.client.ChangeRequest;
-import dev.lockstep.client.DdlTransactionId;
-import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
-import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Session;
-import dev.lockstep.gateway.session.SessionSettings;
 import dev.lockstep.gateway.session.Transaction;
-import dev.lockstep.gateway.session.Transaction.QueuedStatement;
-import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.QualifiedName;
@@ -24,18 +16,14 @@ import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.route.Router;
-import dev.lockstep.wire.PostgresException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Queues DDL on managed tables in the client's transaction and applies it before that commits, so a

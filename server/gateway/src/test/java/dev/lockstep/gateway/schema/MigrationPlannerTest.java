@@ -29,19 +29,45 @@ class MigrationPlannerTest {
   /** Each letter is a statement. A space separates steps, and a plus precedes their edits. */
   @ParameterizedTest
   @CsvSource({
-    "ab, ab", "apb, ab+p", "dapbq, ab+dpq", "pqd, +pqd", "p, p", "aBqbp, B q ab+p",
-    "pe, p e", "aeb, ab+e", "apeb, a p e b", "aDb, a D b", "arb, a r b"
+    "ab, ab",
+    "apb, ab+p",
+    "dapbq, ab+dpq",
+    "pqd, +pqd",
+    "p, p",
+    "aBqbp, B q ab+p",
+    "pe, p e",
+    "aeb, ab+e",
+    "apeb, a p e b",
+    "aDb, a D b",
+    "arb, a r b"
   })
   void combinesIndependentStatements(String letters, String expectedSteps) {
     SessionSettings settings = new SessionSettings(Map.of());
     List<QueuedStatement> queued =
-        letters.chars().mapToObj(letter -> new QueuedStatement(Analyzer.analyzeStatement(STATEMENTS.get((char) letter)), settings)).toList();
+        letters
+            .chars()
+            .mapToObj(
+                letter ->
+                    new QueuedStatement(
+                        Analyzer.analyzeStatement(STATEMENTS.get((char) letter)), settings))
+            .toList();
 
     Stream<String> steps =
         MigrationPlanner.planSteps(queued, Catalog.EMPTY, true).stream()
-            .map(step -> Stream.of(step.statements(), step.edits().stream().flatMap(List::stream).toList())
-                .map(part -> part.stream().map(statement -> String.valueOf(letters.charAt(queued.indexOf(statement)))).collect(Collectors.joining()))
-                .collect(Collectors.joining("+")).replaceFirst("\\+$", ""));
+            .map(
+                step ->
+                    Stream.of(
+                            step.statements(), step.edits().stream().flatMap(List::stream).toList())
+                        .map(
+                            part ->
+                                part.stream()
+                                    .map(
+                                        statement ->
+                                            String.valueOf(
+                                                letters.charAt(queued.indexOf(statement))))
+                                    .collect(Collectors.joining()))
+                        .collect(Collectors.joining("+"))
+                        .replaceFirst("\\+$", ""));
 
     assertThat(steps).containsExactly(expectedSteps.split(" "));
   }

@@ -43,7 +43,11 @@ final class GatewayFixture implements BeforeAllCallback, AfterAllCallback {
 
   void assertPairChangedTogether(String table) throws SQLException {
     try (Connection connection = openConnection(0)) {
-      assertThat(queryText(connection, "SELECT string_agg(\"table\" || ' ' || state, ';') FROM lockstep.changes WHERE \"table\" ~ '%s_pair'".formatted(table)))
+      assertThat(
+              queryText(
+                  connection,
+                  "SELECT string_agg(\"table\" || ' ' || state, ';') FROM lockstep.changes WHERE \"table\" ~ '%s_pair'"
+                      .formatted(table)))
           .isEqualTo("%1$s, %1$s_pair COMMITTED".formatted(table));
     }
   }

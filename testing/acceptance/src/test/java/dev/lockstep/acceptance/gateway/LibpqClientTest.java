@@ -133,7 +133,7 @@ class LibpqClientTest {
                 .lines())
         .containsExactly(
             "tool_version", "note|text||", "mass|bigint||", "kind|tooled_kind||by Knex");
- GATEWAY.assertPairChangedTogether("tooled");
+    GATEWAY.assertPairChangedTogether("tooled");
   }
 
   @Test
@@ -147,8 +147,9 @@ class LibpqClientTest {
             "note text",
             "mass bigint in kg",
             "priority integer",
-            "index_records_on_mass", "24");
- GATEWAY.assertPairChangedTogether("records");
+            "index_records_on_mass",
+            "24");
+    GATEWAY.assertPairChangedTogether("records");
   }
 
   @Test
@@ -160,8 +161,9 @@ class LibpqClientTest {
   @ValueSource(strings = {"django", "alembic"})
   void runsMigrationFramework(String moduleName) throws Exception {
     GATEWAY.createTablePair(moduleName);
-    assumePythonModule("psycopg2"); runPythonClient(moduleName);
- GATEWAY.assertPairChangedTogether(moduleName);
+    assumePythonModule("psycopg2");
+    runPythonClient(moduleName);
+    GATEWAY.assertPairChangedTogether(moduleName);
   }
 
   private static void assumePythonModule(String moduleName) throws Exception {

@@ -782,7 +782,8 @@ class SchemaStatementTest {
     Files.writeString(
         directory.resolve("V1__create.sql"),
         "CREATE TABLE carrier (id serial PRIMARY KEY, name text);\n"
-            + GatewayFixture.getTableDdl("migrated") + GatewayFixture.getTableDdl("migrated_pair"));
+            + GatewayFixture.getTableDdl("migrated")
+            + GatewayFixture.getTableDdl("migrated_pair"));
     Files.writeString(
         directory.resolve("V2__load.sql"),
         "INSERT INTO carrier (name) VALUES ('rail');\n"
@@ -817,7 +818,7 @@ class SchemaStatementTest {
             .load();
     assertThat(flyway.migrate().migrationsExecuted).isEqualTo(5);
     assertThat(flyway.migrate().migrationsExecuted).isZero();
- GATEWAY.assertPairChangedTogether("migrated");
+    GATEWAY.assertPairChangedTogether("migrated");
     try (Connection connection = GATEWAY.openConnection(1)) {
       assertThat(queryText(connection, "SELECT sum(carrier_id) FROM migrated")).isEqualTo("3");
       assertThat(queryText(connection, "SELECT sum(mass) FROM migrated")).isEqualTo("6006");
@@ -845,12 +846,13 @@ class SchemaStatementTest {
 
   @Test
   void runsLiquibaseChangeSet(@TempDir Path directory) throws Exception {
-    GATEWAY.createTablePair("shipment"); runLiquibase(
+    GATEWAY.createTablePair("shipment");
+    runLiquibase(
         new CommandScope("update")
             .addArgumentValue(
                 "changelogFile", "dev/lockstep/acceptance/gateway/liquibase_changelog.yaml"));
     GATEWAY.assertPairChangedTogether("shipment");
- Path snapshot = directory.resolve("snapshot.postgresql.sql");
+    Path snapshot = directory.resolve("snapshot.postgresql.sql");
     runLiquibase(
         new CommandScope("generateChangelog")
             .addArgumentValue("changelogFile", snapshot.toString())

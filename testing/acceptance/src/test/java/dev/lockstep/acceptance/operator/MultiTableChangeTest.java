@@ -108,7 +108,8 @@ class MultiTableChangeTest {
         CREATE TABLE right_side_9 PARTITION OF right_side FOR VALUES FROM (%d) TO (10);
         INSERT INTO version VALUES (1)
         """;
-    String query = "SELECT partition_name FROM lockstep.partitions WHERE partition_name ~ 'side_[09]'";
+    String query =
+        "SELECT partition_name FROM lockstep.partitions WHERE partition_name ~ 'side_[09]'";
 
     assertRefused(sql.formatted(">", 9), "23514", "right_side");
     assertRefused(sql.formatted("<", 5), "42P17", "overlap");
@@ -120,15 +121,23 @@ class MultiTableChangeTest {
 
     executeSql("BEGIN;" + sql.formatted("<", 9) + ";COMMIT");
 
-    assertThat(queryGateway(query)).containsExactlyInAnyOrder("left_side_9", "right_side_0", "right_side_9");
-    assertThat(queryGateway("INSERT INTO left_side (day, id, extra) VALUES (9, 1, 7) RETURNING extra")).containsExactly("7");
+    assertThat(queryGateway(query))
+        .containsExactlyInAnyOrder("left_side_9", "right_side_0", "right_side_9");
+    assertThat(
+            queryGateway("INSERT INTO left_side (day, id, extra) VALUES (9, 1, 7) RETURNING extra"))
+        .containsExactly("7");
     assertThat(queryGateway("SELECT number FROM version")).containsExactly("1");
 
-    executeSql("DROP TABLE left_side_9; DROP TABLE right_side_0; CREATE TABLE left_side_0 PARTITION OF left_side FOR VALUES FROM (0) TO (1)");
+    executeSql(
+        "DROP TABLE left_side_9; DROP TABLE right_side_0; CREATE TABLE left_side_0 PARTITION OF"
+            + " left_side FOR VALUES FROM (0) TO (1)");
     assertThat(queryGateway(query)).containsExactlyInAnyOrder("left_side_0", "right_side_9");
     // The new partition needs the bounds of the dropped one.
-    executeSql("DROP TABLE left_side_5; CREATE TABLE left_side_9 PARTITION OF left_side FOR VALUES FROM (5) TO (10); ALTER TABLE left_side DROP extra");
-    assertThat(queryGateway(query)).containsExactlyInAnyOrder("left_side_0", "left_side_9", "right_side_9");
+    executeSql(
+        "DROP TABLE left_side_5; CREATE TABLE left_side_9 PARTITION OF left_side FOR VALUES FROM"
+            + " (5) TO (10); ALTER TABLE left_side DROP extra");
+    assertThat(queryGateway(query))
+        .containsExactlyInAnyOrder("left_side_0", "left_side_9", "right_side_9");
     waitUntilVerified("left_side");
     waitUntilVerified("right_side");
   }

@@ -1,13 +1,13 @@
 package dev.lockstep.simulator.change;
 
-import dev.lockstep.core.model.CatalogEdit;
-import dev.lockstep.core.model.Catalog;
-import dev.lockstep.core.model.ChangeGroup;
 import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.metadata.MetadataSnapshot;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Decision;
@@ -115,8 +115,11 @@ final class PromiseChecker {
     boolean committed = change.hasOutcome(Outcome.COMMIT);
     Set<String> names = catalog.collectPartitionIds().keySet();
     checkInvariant(
-        edit.creations().stream().flatMap(creation -> creation.partitions().stream()).allMatch(partition -> names.contains(partition.name()) == committed)
-            && !(committed && edit.drops().stream().map(CatalogEdit.Drop::name).anyMatch(names::contains)),
+        edit.creations().stream()
+                .flatMap(creation -> creation.partitions().stream())
+                .allMatch(partition -> names.contains(partition.name()) == committed)
+            && !(committed
+                && edit.drops().stream().map(CatalogEdit.Drop::name).anyMatch(names::contains)),
         "P1: the partitions of a transaction differ from its decision",
         change,
         names);

@@ -1,7 +1,5 @@
 package dev.lockstep.simulator.change;
 
-import dev.lockstep.core.model.CatalogEdit;
-import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.metadata.ActiveChange;
 import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.ChangeCommand;
@@ -10,11 +8,13 @@ import dev.lockstep.core.metadata.CoordinatorCommand;
 import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.CatalogEdit;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Move;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
@@ -99,15 +99,22 @@ final class SimulatedOperator extends SimulatedNode {
                 first.tableId(), first.sourceVersion(), first.plan()),
             new ChangeCommand.SubmitGroup.Member(
                 second.tableId(), second.schemaVersion(), drawPlan(second))),
-        first.options(), 0, scheduler.drawBoolean(0.5) ? drawEdit(firstTable, second) : null); }
+        first.options(),
+        0,
+        scheduler.drawBoolean(0.5) ? drawEdit(firstTable, second) : null);
+  }
 
   private CatalogEdit drawEdit(Table growingTable, Table shrinkingTable) {
     int day = ++requestCount;
     return new CatalogEdit(
-        List.of(new CatalogEdit.Creation(growingTable.tableId(), List.of(new Partition(0, "p" + day, day, day + 1L, 0)))),
+        List.of(
+            new CatalogEdit.Creation(
+                growingTable.tableId(), List.of(new Partition(0, "p" + day, day, day + 1L, 0)))),
         shrinkingTable.partitions().stream()
             .limit(1)
-            .map(leaf -> new CatalogEdit.Drop(shrinkingTable.tableId(), leaf.partitionId(), leaf.name()))
+            .map(
+                leaf ->
+                    new CatalogEdit.Drop(shrinkingTable.tableId(), leaf.partitionId(), leaf.name()))
             .toList());
   }
 

@@ -234,7 +234,9 @@ final class ChangeOperator {
                   Interval.ofElapsed(startNanos),
                   State.REFUSED,
                   false,
-                  "", reason, 0));
+                  "",
+                  reason,
+                  0));
       log.accept("%s %s: REFUSED %s".formatted(change.getId(), scenario, reason));
       return false;
     }
@@ -329,8 +331,10 @@ final class ChangeOperator {
             State.valueOf(status.state().name()),
             Set.of("VOTING", "APPLYING").contains(status.phase()),
             Objects.toString(status.strategy(), "")
-                + (status.moves().isEmpty() ? "" : " with moves") + (status.tables().size() > 1 ? " on two tables" : ""),
-            Objects.toString(status.reason(), ""), status.tables().size());
+                + (status.moves().isEmpty() ? "" : " with moves")
+                + (status.tables().size() > 1 ? " on two tables" : ""),
+            Objects.toString(status.reason(), ""),
+            status.tables().size());
     recorder.replies().add(reply);
     if (reply.state() == State.COMMITTED) {
       committedMoves.put(change.number(), status.moves());

@@ -17,7 +17,8 @@ import java.util.stream.LongStream;
 
 /**
  * The table under test and its keys. Every change redefines the column {@code marker} as its own
- * number, so each returned row identifies the schema of the shard that produced it. Some changes also redefine {@code group_marker} in this table and in the table {@code paired}. Thread-safe.
+ * number, so each returned row identifies the schema of the shard that produced it. Some changes
+ * also redefine {@code group_marker} in this table and in the table {@code paired}. Thread-safe.
  */
 final class ChaosTable {
   /**
@@ -73,9 +74,15 @@ final class ChaosTable {
         IntStream.range(0, initialPartitionCount)
             .mapToObj(ChaosTable::formatPartitionSql)
             .collect(Collectors.joining(";")));
-    Jdbc.execute(connection, "CREATE TABLE paired (day int PRIMARY KEY, group_marker bigint DEFAULT 0) PARTITION BY RANGE (day)");
+    Jdbc.execute(
+        connection,
+        "CREATE TABLE paired (day int PRIMARY KEY, group_marker bigint DEFAULT 0) PARTITION BY"
+            + " RANGE (day)");
     for (int day = 0; day < PAIRED_PARTITION_COUNT; day++) {
-      Jdbc.execute(connection, "CREATE TABLE paired_%1$d PARTITION OF paired FOR VALUES FROM (%1$d) TO (%1$d + 1)".formatted(day));
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE paired_%1$d PARTITION OF paired FOR VALUES FROM (%1$d) TO (%1$d + 1)"
+              .formatted(day));
       Jdbc.execute(connection, "INSERT INTO paired VALUES (" + day + ")");
     }
   }
@@ -109,7 +116,9 @@ final class ChaosTable {
             ";",
             "ALTER TABLE chaos DROP COLUMN marker, ADD COLUMN marker bigint " + definition,
             "DROP INDEX IF EXISTS " + ShardContents.formatIndexName(committedNumber),
-            getIndexDefinition(number).formatted(ShardContents.formatIndexName(number)), formatGroupSql(number))); }
+            getIndexDefinition(number).formatted(ShardContents.formatIndexName(number)),
+            formatGroupSql(number)));
+  }
 
   /** Two of five changes include the second table, and one of those rewrites it. */
   private static String formatGroupSql(long number) {
@@ -119,7 +128,11 @@ final class ChaosTable {
     String format = "ALTER TABLE %s DROP COLUMN group_marker, ADD COLUMN group_marker bigint %s;";
     String constant = "DEFAULT " + number;
     return format.formatted("chaos", constant)
-        + format.formatted("paired", number % 5 == 0 && !createsUniqueIndex(number) ? "GENERATED ALWAYS AS (" + number + " + 0 * day) STORED" : constant);
+        + format.formatted(
+            "paired",
+            number % 5 == 0 && !createsUniqueIndex(number)
+                ? "GENERATED ALWAYS AS (" + number + " + 0 * day) STORED"
+                : constant);
   }
 
   static boolean createsUniqueIndex(long number) {

@@ -83,8 +83,15 @@ final class SqlClient {
                 table,
                 new Profile(List.of(kind), List.of(gateway), table::selectSharedKey),
                 recorder,
-                new Random(++seed))); } }
-    clients.add(new SqlClient(table, new Profile(List.of(Kind.JOIN), gateways, table::selectSharedKey), recorder, new Random(++seed)));
+                new Random(++seed)));
+      }
+    }
+    clients.add(
+        new SqlClient(
+            table,
+            new Profile(List.of(Kind.JOIN), gateways, table::selectSharedKey),
+            recorder,
+            new Random(++seed)));
     return clients;
   }
 
@@ -137,7 +144,7 @@ final class SqlClient {
       case DELETE -> runner.deleteRow(deletableKeys.remove());
       case READ -> runner.readRow(sharedKeys.applyAsLong(random));
       case JOIN -> runner.joinTables(sharedKeys.applyAsLong(random));
- case SCAN -> runner.scanPartitions(random.nextBoolean());
+      case SCAN -> runner.scanPartitions(random.nextBoolean());
       case TRANSACTION -> runTransaction(runner);
     }
   }

@@ -3,6 +3,7 @@ package dev.lockstep.testkit.history;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.ChangeGroup;
 import java.util.List;
+
 /**
  * One answer to a submission, control command or status request.
  *
@@ -18,7 +19,9 @@ public record ChangeReply(
     State state,
     boolean voting,
     String strategy,
-    String reason, @OptionalField int tableCount) { /** What the operator does. */
+    String reason,
+    @OptionalField int tableCount) {
+  /** What the operator does. */
   public enum Scenario {
     /** Requests a rewrite by throttled copy. */
     REWRITE,

@@ -35,8 +35,9 @@ public record Operation(
     CROSS_SHARD_UPSERT,
     /** One query, or a REPEATABLE READ transaction, that reads keys of several shards. */
     SNAPSHOT_READ,
- /** One query on two tables. */
- JOIN }
+    /** One query on two tables. */
+    JOIN
+  }
 
   /** A FAILED operation must have no effect; an UNKNOWN one may take effect at any later time. */
   public enum Outcome {

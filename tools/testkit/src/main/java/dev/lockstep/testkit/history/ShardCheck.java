@@ -47,7 +47,9 @@ record ShardCheck(History history, List<Violation> violations) {
               .formatted(shard.markers(), shard.indexes(), newest));
     }
     Set<String> expectedIds =
-        history.listCommits().stream().flatMap(commit -> commit.listMemberIds().stream()).collect(Collectors.toSet());
+        history.listCommits().stream()
+            .flatMap(commit -> commit.listMemberIds().stream())
+            .collect(Collectors.toSet());
     if (!expectedIds.equals(Set.copyOf(shard.committedChangeIds()))) {
       addViolation(
           "P3",
@@ -82,7 +84,8 @@ record ShardCheck(History history, List<Violation> violations) {
     }
     for (ChangeReply outcome : outcomes) {
       for (String memberId : outcome.listMemberIds()) {
-        checkSteps(shard, outcome, Objects.requireNonNullElse(stepsById.remove(memberId), List.of()));
+        checkSteps(
+            shard, outcome, Objects.requireNonNullElse(stepsById.remove(memberId), List.of()));
       }
     }
     if (!stepsById.isEmpty()) {
@@ -92,7 +95,8 @@ record ShardCheck(History history, List<Violation> violations) {
 
   private void checkSteps(ShardContents shard, ChangeReply outcome, List<String> steps) {
     boolean committed = outcome.state() == ChangeReply.State.COMMITTED;
-    boolean accepted = outcome.state() != ChangeReply.State.REFUSED && !outcome.reason().equals("never submitted");
+    boolean accepted =
+        outcome.state() != ChangeReply.State.REFUSED && !outcome.reason().equals("never submitted");
     if (!accepted && !steps.isEmpty()) {
       addViolation("P8", shard, "applied " + steps + " for " + outcome);
     } else if (committed ? !steps.equals(COMMIT_STEPS) : !ABORT_STEPS.contains(steps)) {

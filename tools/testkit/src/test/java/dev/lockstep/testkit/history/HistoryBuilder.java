@@ -115,7 +115,9 @@ final class HistoryBuilder {
             createInterval(endSecond - 1, endSecond),
             state,
             voting,
-            "COPY", "cancelled", 1));
+            "COPY",
+            "cancelled",
+            1));
     return this;
   }
 
@@ -145,7 +147,9 @@ final class HistoryBuilder {
             createInterval(endSecond - 1, endSecond),
             state,
             true,
-            "COPY", reason, 1));
+            "COPY",
+            reason,
+            1));
     return this;
   }
 
