@@ -1,5 +1,7 @@
 package dev.lockstep.core.model;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.OptionalField;
 import java.util.List;
@@ -219,17 +221,24 @@ public record Table(
 
   /** Returns this table after {@code revision} has committed. */
   public Table withRevision(SchemaRevision revision) {
-    Map<Partition, Partition> moved =
-        revision.plan().moves().stream()
-            .filter(move -> !move.cancelled())
-            .collect(Collectors.toMap(Move::partition, Move::getMovedPartition));
+    // Writers wait for this method, which runs too rarely to be compiled.
+    Map<Long, Partition> moved = new HashMap<>();
+    for (Move move : revision.plan().moves()) {
+      if (!move.cancelled()) {
+        moved.put(move.partition().partitionId(), move.getMovedPartition());
+      }
+    }
+    List<Partition> newPartitions = new ArrayList<>(partitions.size());
+    for (Partition partition : partitions) {
+      newPartitions.add(moved.getOrDefault(partition.partitionId(), partition));
+    }
     return new Table(
         tableId,
         definition,
         revision.schemaVersion(),
         revision.plan().resultingSchema(),
         Stream.concat(history.stream(), Stream.of(revision)).toList(),
-        partitions.stream().map(partition -> moved.getOrDefault(partition, partition)).toList(),
+        List.copyOf(newPartitions),
         rejectedPartitions,
         partitionedRanges);
   }

@@ -17,9 +17,13 @@ public final class CatalogCache {
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
   private static final long NO_VERSION = -1;
 
+  /** A shard and this process receive a decision at about the same time. */
+  private static final Duration PREFETCH_TIMEOUT = Duration.ofMillis(50);
+
   private final Supplier<MetadataSummary> summaryRead;
   private final SharedRead<Catalog> catalogRead;
   private final SharedRead<Topology> topologyRead;
+  private final CatalogPrefetcher prefetcher;
   private volatile Catalog catalog = Catalog.EMPTY;
   private volatile long staleVersion = NO_VERSION;
   private volatile Topology topology = new Topology(List.of());
@@ -36,29 +40,34 @@ public final class CatalogCache {
 
   private CatalogCache(MetadataClient metadata, Duration timeout) {
     summaryRead = () -> metadata.query(new Query.GetSummary(), timeout);
-    catalogRead =
-        new SharedRead<>(
-            () -> {
-              Catalog newest = catalog;
-              if (staleVersion == catalog.version()) {
-                staleVersion = NO_VERSION;
-                newest = metadata.query(new Query.GetCatalog(), timeout);
-              } else if (summaryRead.get().catalogVersion() != catalog.version()) {
-                newest = metadata.query(new Query.GetCatalog());
-              }
-              if (newest.minimumVersion() != catalog.minimumVersion()) {
-                // The shards take this catalog as proof that its user knows the joining shards.
-                var _ = metadata.query(new Query.GetTopology(), timeout);
-              }
-              catalog = newest;
-              return newest;
-            });
+    prefetcher = new CatalogPrefetcher(metadata, this::getCatalog);
+    catalogRead = new SharedRead<>(() -> readCatalog(metadata, timeout));
     topologyRead =
         new SharedRead<>(
             () -> {
               topology = metadata.query(new Query.GetTopology(), timeout);
               return topology;
             });
+  }
+
+  private Catalog readCatalog(MetadataClient metadata, Duration timeout) {
+    Catalog known = catalog;
+    Catalog newest = known;
+    if (staleVersion == known.version()) {
+      staleVersion = NO_VERSION;
+      newest = metadata.query(new Query.GetCatalog(), timeout);
+    } else {
+      long version = summaryRead.get().catalogVersion();
+      if (version != known.version()) {
+        newest =
+            prefetcher.findCatalog(version).orElseGet(() -> metadata.query(new Query.GetCatalog()));
+      }
+    }
+    if (newest.minimumVersion() != known.minimumVersion()) {
+      // The shards take this catalog as proof that its user knows the joining shards.
+      var _ = metadata.query(new Query.GetTopology(), timeout);
+    }
+    return storeCatalog(known.version(), newest);
   }
 
   public Catalog getCatalog() {
@@ -73,9 +82,29 @@ public final class CatalogCache {
     return catalogRead.read();
   }
 
-  /** Makes the next refresh of catalog {@code version} skip the read that compares versions. */
-  public void markCatalogStale(long version) {
-    staleVersion = version;
+  /** Makes {@link #replaceStaleCatalog} need no read, until the result is closed. */
+  public CatalogPrefetcher startPrefetching() {
+    prefetcher.start();
+    return prefetcher;
+  }
+
+  /** Replaces catalog {@code version}, which a shard has refused, by a newer one if there is any. */
+  public void replaceStaleCatalog(long version) throws InterruptedException {
+    Catalog prefetched = prefetcher.awaitNewerCatalog(version, PREFETCH_TIMEOUT).orElse(null);
+    if (prefetched != null) {
+      storeCatalog(version, prefetched);
+    } else {
+      staleVersion = version;
+      refreshCatalog();
+    }
+  }
+
+  /** {@code newest} was read while the cache had {@code knownVersion}. */
+  private synchronized Catalog storeCatalog(long knownVersion, Catalog newest) {
+    if (catalog.version() == knownVersion || newest.version() > catalog.version()) {
+      catalog = newest;
+    }
+    return catalog;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.Json;
 import dev.lockstep.common.NodeConfig;
@@ -49,6 +50,7 @@ public final class MetadataClient {
   private final SilentReplicas silentReplicas;
   private final AtomicInteger preferredIndex = new AtomicInteger();
 
+  private final AtomicInteger leaderIndex = new AtomicInteger();
   private final AtomicLong outageStartNanos = new AtomicLong(NO_OUTAGE);
   private final @Nullable MetadataWitness witness;
   private final Duration defaultTimeout;
@@ -123,13 +125,8 @@ public final class MetadataClient {
                 true),
             query.resultType());
     lastResultNanos = System.nanoTime();
-    if (witness != null
-        && query instanceof Query.GetShardView request
-        && result instanceof ShardView view) {
-      if (view.position() < minimumPosition) {
-        throw new MetadataUnavailableException(view.position(), minimumPosition);
-      }
-      witness.recordView(request.shardId(), view);
+    if (query instanceof Query.GetShardView request && result instanceof ShardView view) {
+      witnessView(request, view, minimumPosition);
     } else if (result instanceof Topology topology) {
       // The caller may go on to call any node that the topology names.
       rpc.applyMembership(topology.membership());
@@ -140,6 +137,52 @@ public final class MetadataClient {
   /** Finds the replicas that do not answer in the background, so that later calls skip them. */
   public void checkReplicas() {
     silentReplicas.startChecks();
+  }
+
+  /** See {@link MetadataMethods#AWAIT_DECISION}. */
+  public ShardView awaitDecision(String changeId, Query.GetShardView query) {
+    long minimumPosition = witness == null ? 0 : witness.getPosition();
+    ShardView view =
+        callLeader(
+            MetadataMethods.AWAIT_DECISION, new MetadataMethods.DecisionRequest(changeId, query));
+    witnessView(query, view, minimumPosition);
+    return view;
+  }
+
+  /** Returns the newest catalog. See {@link MetadataMethods#AWAIT_CATALOG}. */
+  public Catalog awaitCatalog(Catalog known) {
+    return callLeader(MetadataMethods.AWAIT_CATALOG, known.version()).applyTo(known);
+  }
+
+  private void witnessView(Query.GetShardView query, ShardView view, long minimumPosition) {
+    if (witness != null) {
+      if (view.position() < minimumPosition) {
+        throw new MetadataUnavailableException(view.position(), minimumPosition);
+      }
+      witness.recordView(query.shardId(), view);
+    }
+  }
+
+  /** Tries each replica once, because the callers can also poll. */
+  private <Q, R> R callLeader(RpcMethod<Q, R> method, Q request) {
+    Duration timeout = MetadataMethods.MAX_WAIT.plusNanos(FIRST_ATTEMPT_NANOS);
+    int firstIndex = leaderIndex.get();
+    for (int attempt = 0; ; attempt++) {
+      int index = (firstIndex + attempt) % replicas.size();
+      String nodeName = replicas.get(index).name();
+      try {
+        if (silentReplicas.isSkipped(nodeName)) {
+          throw new RpcException(RpcException.Kind.NOT_EXECUTED, nodeName + " does not answer");
+        }
+        R response = rpc.call(nodeName, method, request, timeout);
+        leaderIndex.set(index);
+        return response;
+      } catch (RpcException failure) {
+        if (attempt + 1 == replicas.size() || Thread.currentThread().isInterrupted()) {
+          throw new MetadataUnavailableException(timeout, failure);
+        }
+      }
+    }
   }
 
   /** Returns the time since the group last answered a query, or since this client's creation. */

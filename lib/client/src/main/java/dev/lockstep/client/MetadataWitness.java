@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import java.nio.charset.StandardCharsets;
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.common.Json;
 import dev.lockstep.common.NodeRole;
@@ -41,6 +42,9 @@ public final class MetadataWitness {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataWitness.class);
   private static final int FORMAT_VERSION = 1;
   private static final String FILE_NAME = "metadata-witness.json";
+
+  /** Spaces keep the size constant, because writers wait for the flush that follows a decision. */
+  private static final int FILE_BYTES = 128;
 
   private record StoredPosition(int formatVersion, long position, long term) {}
 
@@ -106,8 +110,9 @@ public final class MetadataWitness {
       throws IOException {
     WitnessedPosition advanced = observed.max(position);
     position = advanced;
-    DurableFiles.writeAtomically(
-        file, Json.toBytes(new StoredPosition(FORMAT_VERSION, advanced.index(), advanced.term())));
+    String json = Json.toText(new StoredPosition(FORMAT_VERSION, advanced.index(), advanced.term()));
+    DurableFiles.overwriteSector(
+        file, (json + " ".repeat(FILE_BYTES - json.length())).getBytes(StandardCharsets.UTF_8));
     return advanced;
   }
 }

@@ -30,13 +30,20 @@ public final class MoveMethods {
   public static final RpcMethod<DrainRequest, Boolean> DRAIN_SOURCE =
       new RpcMethod<>("DrainSource", DrainRequest.class, Boolean.class, Set.of(NodeRole.SHARD));
 
-  /** Makes a shard read the metadata now, instead of at its next poll. */
+  /** Returns when the source that leads a handoff is about to close its gate, or after 1 s. */
+  public static final RpcMethod<JoinRequest, Boolean> JOIN_HANDOFF =
+      new RpcMethod<>("JoinHandoff", JoinRequest.class, Boolean.class, Set.of(NodeRole.SHARD));
+
+  /** Makes a shard read the metadata now. Only the sources of an earlier release call it. */
   public static final RpcMethod<Integer, Boolean> REFRESH_VIEW =
       new RpcMethod<>("RefreshView", Integer.class, Boolean.class, Set.of(NodeRole.SHARD));
 
   private MoveMethods() {}
 
   public record PartitionLoads(List<PartitionLoad> partitions) {}
+
+  /** A request of {@code sourceShardId} to the leading source {@code shardId}. */
+  public record JoinRequest(int shardId, String changeId, int voteAttempt, int sourceShardId) {}
 
   public record MoveCheck(ShardMethods.@Nullable Refusal refusal) {}
 

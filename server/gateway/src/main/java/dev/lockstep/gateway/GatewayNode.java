@@ -1,5 +1,6 @@
 package dev.lockstep.gateway;
 
+import dev.lockstep.client.CatalogPrefetcher;
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeWaiters;
@@ -31,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class GatewayNode implements AutoCloseable {
   private final ShardDirectory shards;
   private final SocketListener listener;
+  private final CatalogPrefetcher prefetcher;
 
   private GatewayNode(NodeContext context) throws IOException {
     MetadataClient metadata = new MetadataClient(context.cluster(), context.rpcClient());
@@ -68,6 +70,7 @@ public final class GatewayNode implements AutoCloseable {
         clients::getConnectionCount);
     listener =
         new SocketListener(context.node().getBindAddress(context.node().getSqlPort()), clients);
+    prefetcher = catalogs.startPrefetching();
   }
 
   public static GatewayNode start(NodeContext context) throws IOException {
@@ -78,5 +81,6 @@ public final class GatewayNode implements AutoCloseable {
   public void close() {
     listener.close();
     shards.close();
+    prefetcher.close();
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.metadata;
 
+import dev.lockstep.core.metadata.ShardView;
 import dev.lockstep.client.MembershipFollower;
 import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.common.Json;
@@ -83,6 +84,12 @@ public final class MetadataNode
     context
         .rpcServer()
         .register(MetadataMethods.GET_LEASE_AGE, node.servingLeases::getLeaseAgeMillis);
+    context.rpcServer().register(MetadataMethods.AWAIT_DECISION, node::awaitDecision);
+    context
+        .rpcServer()
+        .register(
+            MetadataMethods.AWAIT_CATALOG,
+            version -> new WaitingReads(node.replica).awaitCatalog(version));
     context.rpcServer().register(RestoreRequest.METHOD, node::restoreReplica);
     context.rpcServer().register(MetadataRecovery.REPLAY_LOG, _ -> node.replica.replayLog());
     node.registerGauges();
@@ -115,6 +122,12 @@ public final class MetadataNode
     servingLeases.recordArrival(query);
     tickDriver.recordQuery();
     return decisions.awaitPublication(replica.executeQuery(query));
+  }
+
+  private ShardView awaitDecision(MetadataMethods.DecisionRequest request)
+      throws InterruptedException {
+    servingLeases.recordArrival(request.query());
+    return new WaitingReads(replica).awaitDecision(request);
   }
 
   private void repairWitnesses() throws IOException, InterruptedException {

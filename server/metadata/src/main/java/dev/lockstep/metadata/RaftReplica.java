@@ -1,5 +1,7 @@
 package dev.lockstep.metadata;
 
+import java.util.function.BooleanSupplier;
+import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.common.Json;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
@@ -142,6 +144,23 @@ final class RaftReplica implements AutoCloseable {
           "this replica has not caught up since it started; see its log");
     }
     readBarrier.waitUntilCurrent();
+    return queryRedundantState(query);
+  }
+
+  /**
+   * Answers on the leader, once {@code condition} holds or {@link MetadataMethods#MAX_WAIT} has
+   * elapsed. The applied state only advances, so the answer is linearizable after any wait.
+   */
+  <R> R executeQueryWhen(Query<R> query, BooleanSupplier condition) throws InterruptedException {
+    if (!isLeader()) {
+      throw new RequestDeclinedException("this replica is not the leader");
+    }
+    readBarrier.waitUntilCurrent();
+    stateMachine.awaitCondition(condition, MetadataMethods.MAX_WAIT);
+    return queryRedundantState(query);
+  }
+
+  private <R> R queryRedundantState(Query<R> query) {
     R result = stateMachine.queryLocalState(query);
     redundancyBarrier.waitUntilRedundant(stateMachine.getLastCriticalEntry());
     return result;

@@ -1,5 +1,8 @@
 package dev.lockstep.metadata;
 
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import dev.lockstep.client.WitnessedPosition;
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.common.Json;
@@ -106,6 +109,15 @@ final class RaftStateMachine extends BaseStateMachine {
     return machine.query(query);
   }
 
+  /** Waits until the applied state satisfies {@code condition}, or {@code timeout} elapses. */
+  synchronized void awaitCondition(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+  }
+
   @Override
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
@@ -152,6 +164,9 @@ final class RaftStateMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     CommandResult result = applyEntry(entry);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    if (lastCriticalEntry.index() == entry.getIndex()) {
+      notifyAll();
+    }
     return CompletableFuture.completedFuture(
         Message.valueOf(ByteString.copyFrom(Json.toBytes(result))));
   }

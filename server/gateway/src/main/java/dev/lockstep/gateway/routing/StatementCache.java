@@ -90,9 +90,11 @@ public final class StatementCache {
     }
     try {
       if (getRouter().getCatalog().version() == staleVersion) {
-        catalogs.markCatalogStale(staleVersion);
-        refreshRouter();
+        catalogs.replaceStaleCatalog(staleVersion);
+        getRouter();
       }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     } catch (MetadataUnavailableException unavailable) {
       // The caller retries until its timeout.
     } finally {

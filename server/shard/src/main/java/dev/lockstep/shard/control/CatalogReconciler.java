@@ -199,7 +199,12 @@ record CatalogReconciler(
     }
 
     // A recovered catalog that omitted a served partition would make the shard drop its rows.
-    store.runTransaction(connection -> CatalogRecords.storePendingCatalog(connection, catalog));
+    // The commit of the first such row flushes this one.
+    store.runTransaction(
+        connection -> {
+          Jdbc.execute(connection, "SET LOCAL synchronous_commit = off");
+          CatalogRecords.storePendingCatalog(connection, catalog);
+        });
     state
         .getCatalogVersions()
         .markServable(table.tableId(), catalog.version(), failure == null, creationFailure);

@@ -57,6 +57,8 @@ final class ShardPrimary implements AutoCloseable {
   private final PeriodicTask dropConfirmation;
   private final UnrecordedRelations unrecordedRelations;
   private final OperationScheduler scheduler;
+  private final DecisionWatcher watcher;
+  private final SourceHandoff handoff;
   private final OperationDispatcher dispatcher;
   private final @Nullable AutovacuumCanceller canceller;
 
@@ -97,6 +99,8 @@ final class ShardPrimary implements AutoCloseable {
             RENEWAL_INTERVAL,
             new DropConfirmer(state.getCatalogVersions(), views, primary.replication(), metadata)
                 ::confirmDrops);
+    watcher = new DecisionWatcher(views, this::startOperations);
+    handoff = new SourceHandoff(primary.shardId(), peers, views, watcher, state, store);
     dispatcher =
         new OperationDispatcher(
             new OperationExecutor(
@@ -105,7 +109,7 @@ final class ShardPrimary implements AutoCloseable {
                 store,
                 scheduler,
                 dataService::getSwapGate,
-                new SourceHandoff(primary.shardId(), peers, views, store)),
+                handoff),
             views,
             new CatalogReconciler(
                 state, catalogStore, environment, dataService, scheduler, unrecordedRelations));
@@ -223,8 +227,20 @@ final class ShardPrimary implements AutoCloseable {
       throw new RequestDeclinedException(
           "shard %d has not voted as a target".formatted(request.shardId()));
     }
+    watcher.startWatching(request.changeId());
     target.drainSource(request.sourceShardId(), request.serverRun(), request.last());
     return true;
+  }
+
+  /** See {@link MoveMethods#JOIN_HANDOFF}. */
+  boolean joinHandoff(MoveMethods.JoinRequest request) throws InterruptedException {
+    return handoff
+        .getBarrier(request.changeId(), request.voteAttempt())
+        .arriveAndAwait(request.sourceShardId());
+  }
+
+  private void startOperations() {
+    dispatcher.triggerRound();
   }
 
   /** See {@link PrimaryLifecycle#isIdle}. An adopted server can have direct clients. */

@@ -2,6 +2,10 @@ package dev.lockstep.shard.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.function.BooleanSupplier;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.MoveMethods;
 import dev.lockstep.common.Polling;
@@ -37,7 +41,14 @@ import org.slf4j.LoggerFactory;
  * The operations with which the source of moves passes its partitions to their targets. No
  * coordinator takes part while writers wait.
  */
-record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore store) {
+record SourceHandoff(
+    int shardId,
+    MovePeers peers,
+    ViewReader views,
+    DecisionWatcher watcher,
+    LocalState state,
+    StateStore store,
+    Cache<String, HandoffBarrier> barriers) {
   private static final Logger LOG = LoggerFactory.getLogger(SourceHandoff.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -47,14 +58,27 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore 
    */
   private static final int TIMEOUT_SECONDS = 15;
 
-  private static final Duration DECISION_POLL_INTERVAL = Duration.ofMillis(2);
+  /** The last voter reads the decision itself if its {@link DecisionWatcher} is this late. */
+  private static final Duration WATCHER_TIMEOUT = Duration.ofMillis(20);
+
   private static final Duration SWAP_POLL_INTERVAL = Duration.ofMillis(50);
 
-  /**
-   * Each drain before the gate closes leaves only the writes of its own duration. Draining for a
-   * fixed time also makes busy and quiet sources close their gates together.
-   */
-  private static final Duration PRELIMINARY_DRAIN_TIME = Duration.ofMillis(300);
+  SourceHandoff(
+      int shardId,
+      MovePeers peers,
+      ViewReader views,
+      DecisionWatcher watcher,
+      LocalState state,
+      StateStore store) {
+    this(
+        shardId,
+        peers,
+        views,
+        watcher,
+        state,
+        store,
+        Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(TIMEOUT_SECONDS)).build());
+  }
 
   /** Keeps a gate closed beyond the transaction that closed it. */
   private static final class RetainedGate implements SwapGate, AutoCloseable {
@@ -102,58 +126,49 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore 
     String changeId = change.getRecord().changeId();
     Thread watchdog = Thread.startVirtualThread(this::requestFailoverAfterTimeout);
     try (RetainedGate gate = new RetainedGate(tableGate)) {
+      watcher.startWatching(changeId);
       // This has no effect. It finds the metadata leader and loads the code that the vote needs.
-      closeVote(changeId, voteAttempt - 1);
+      castVote(changeId, voteAttempt - 1, CALL_TIMEOUT);
       peers.refreshTopology();
-      String serverRun = source.readServerRun();
-      long closeNanos = System.nanoTime() + PRELIMINARY_DRAIN_TIME.toNanos();
-      while (System.nanoTime() - closeNanos < 0) {
-        drainIntoTargets(change, voteAttempt, serverRun, false, CALL_TIMEOUT);
-      }
+      SourceDrain drain =
+          new SourceDrain(peers, change.getIntent(), voteAttempt, source.readServerRun());
+      drain.drainWithOpenGate(getBarrier(changeId, voteAttempt));
+
       source.stopWriters(gate);
       long stoppedMillis = gate.getClosedMillis();
-      drainIntoTargets(
-          change,
-          voteAttempt,
-          serverRun,
-          true,
-          gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS));
+      drain.drainWithClosedGate(gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS));
       long drainedMillis = gate.getClosedMillis();
+
       change.setHandedOff(true);
       // A metadata recovery commits the change only if every source has this record.
       store.runTransaction(
           connection -> {
+            Jdbc.execute(connection, "SET LOCAL synchronous_commit = off");
             hook.run(connection);
             hook.beforeCommit(connection);
           });
-      awaitCalls(
-          List.of(peers::confirmReplication),
-          gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS));
+      drain.confirmReplication(gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS));
+      long recordedMillis = gate.getClosedMillis();
       CommandResult result =
-          peers
-              .getMetadata()
-              .execute(
-                  new HandoffCommand.CastHandoffVote(
-                      changeId, shardId, voteAttempt, System.currentTimeMillis()),
-                  gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS));
+          castVote(
+              changeId, voteAttempt, gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS));
       long votedMillis = gate.getClosedMillis();
+      BooleanSupplier hasVoteEnded = () -> change.getRecord().phase() != ChangePhase.VOTING;
       if (result instanceof CommandResult.ChangeResult(Change voted)
-          && voted.phase() != ChangePhase.VOTING) {
-        notifyParticipants(voted.plan());
+          && voted.phase() != ChangePhase.VOTING
+          && !state.awaitCondition(hasVoteEnded, WATCHER_TIMEOUT)) {
         views.refreshView();
       }
-      var _ =
-          Polling.waitUntil(
-              gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS),
-              DECISION_POLL_INTERVAL,
-              () -> change.getRecord().phase() != ChangePhase.VOTING);
+      state.awaitCondition(
+          hasVoteEnded, gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS));
       LOG.info(
-          "change={} shard={} handoff: writers ended after {} ms, drained after {} ms, voted after"
-              + " {} ms, phase {} after {} ms",
+          "change={} shard={} handoff: writers ended after {} ms, drained after {} ms, recorded after"
+              + " {} ms, voted after {} ms, phase {} after {} ms",
           changeId,
           shardId,
           stoppedMillis,
           drainedMillis,
+          recordedMillis,
           votedMillis,
           change.getRecord().phase(),
           gate.getClosedMillis());
@@ -167,6 +182,19 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore 
     } finally {
       watchdog.interrupt();
     }
+  }
+
+  HandoffBarrier getBarrier(String changeId, int voteAttempt) {
+    return barriers.get(voteAttempt + "/" + changeId, _ -> new HandoffBarrier());
+  }
+
+  private CommandResult castVote(String changeId, int voteAttempt, Duration timeout) {
+    return peers
+        .getMetadata()
+        .execute(
+            new HandoffCommand.CastHandoffVote(
+                changeId, shardId, voteAttempt, System.currentTimeMillis()),
+            timeout);
   }
 
   /** A backend that hangs keeps its table lock, and only the end of its server releases that. */
@@ -187,21 +215,13 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore 
    * usable ones.
    */
   void awaitTargetSwaps(LocalChange change) throws SQLException, InterruptedException {
-    for (int targetId : listTargetIds(change)) {
+    for (int targetId : SourceDrain.listTargetIds(change.getIntent())) {
       if (!awaitSwap(targetId, change.getRecord().changeId())) {
         throw new SQLException(
             "the swap of shard %d, which receives partitions of this shard".formatted(targetId),
             SqlState.NOT_IN_PREREQUISITE_STATE);
       }
     }
-  }
-
-  private List<Integer> listTargetIds(LocalChange change) {
-    return change.getIntent().plan().listMoves(shardId).stream()
-        .map(Move::targetShardId)
-        .filter(targetId -> targetId != shardId)
-        .distinct()
-        .toList();
   }
 
   private boolean awaitSwap(int targetId, String changeId) throws InterruptedException {
@@ -236,60 +256,5 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore 
           SqlState.NOT_IN_PREREQUISITE_STATE,
           failure);
     }
-  }
-
-  /**
-   * The source's own replication proves that the targets have read no commit that a failover can
-   * lose.
-   */
-  private void drainIntoTargets(
-      LocalChange change, int voteAttempt, String serverRun, boolean last, Duration timeout)
-      throws SQLException, InterruptedException {
-    List<Callable<Boolean>> calls = new ArrayList<>(List.of(peers::confirmReplication));
-    for (int targetId : listTargetIds(change)) {
-      var request =
-          new MoveMethods.DrainRequest(
-              targetId, change.getRecord().changeId(), voteAttempt, shardId, serverRun, last);
-      calls.add(() -> peers.getShards().call(targetId, MoveMethods.DRAIN_SOURCE, request, timeout));
-    }
-    awaitCalls(calls, timeout);
-  }
-
-  private static void awaitCalls(List<Callable<Boolean>> calls, Duration timeout)
-      throws SQLException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    List<FutureTask<Boolean>> tasks = calls.stream().map(FutureTask::new).toList();
-    tasks.forEach(Thread::startVirtualThread);
-    try {
-      for (FutureTask<Boolean> task : tasks) {
-        if (!task.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-          throw new SQLException("no standby has confirmed the drain", SqlState.CONNECTION_FAILURE);
-        }
-      }
-    } catch (ExecutionException | TimeoutException failure) {
-      throw new SQLException(
-          "the drain did not complete within %d ms: %s".formatted(timeout.toMillis(), failure),
-          SqlState.CONNECTION_FAILURE,
-          failure);
-    }
-  }
-
-  private void notifyParticipants(ChangePlan plan) {
-    plan.moves().stream()
-        .flatMap(move -> Stream.of(move.targetShardId(), move.getSourceShardId()))
-        .filter(otherId -> otherId != shardId)
-        .distinct()
-        .forEach(
-            otherId ->
-                Thread.startVirtualThread(
-                    () -> {
-                      try {
-                        peers
-                            .getShards()
-                            .call(otherId, MoveMethods.REFRESH_VIEW, otherId, CALL_TIMEOUT);
-                      } catch (RpcException failure) {
-                        LOG.debug("shard={} reads the decision at its next poll", otherId, failure);
-                      }
-                    }));
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.SharedRead;
 import dev.lockstep.core.metadata.Query;
@@ -17,7 +18,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a primary's view of the metadata, one read at a time. Each read renews its leases. */
+/** Reads a primary's view of the metadata. Each read renews its leases. Thread-safe. */
 final class ViewReader {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -28,6 +29,8 @@ final class ViewReader {
   private final Queue<String> subscribedChangeIds = new ConcurrentLinkedQueue<>();
   private volatile @Nullable LeasedView latest;
   private volatile boolean partitionNamesRead;
+  private long publicationNanos = System.nanoTime();
+  private long publishedPosition;
 
   ViewReader(MetadataClient metadata, PrimaryContext primary, LocalState state) {
     this.metadata = metadata;
@@ -38,6 +41,18 @@ final class ViewReader {
   /** Completes a read that starts after this call. */
   void refreshView() {
     sharedRead.read();
+  }
+
+  /**
+   * Completes a read that ends with the vote on {@code changeId}, or else after a second. Returns
+   * whether the vote continues.
+   */
+  boolean awaitDecision(String changeId) {
+    return readView(query -> metadata.awaitDecision(changeId, query))
+        .view()
+        .findChange(changeId)
+        .filter(change -> change.phase() == ChangePhase.VOTING)
+        .isPresent();
   }
 
   /** Returns the newest view, unless there is none or it deposed this primary. */
@@ -85,6 +100,10 @@ final class ViewReader {
     if (lacksPartitionNames()) {
       readPartitionNames();
     }
+    return readView(query -> metadata.query(query, TIMEOUT));
+  }
+
+  private LeasedView readView(Function<Query.GetShardView, ShardView> reader) {
     List<String> changeIds =
         Stream.of(
                 subscribedChangeIds.stream(),
@@ -95,17 +114,26 @@ final class ViewReader {
             .toList();
     long sentNanos = System.nanoTime();
     ShardView view =
-        metadata.query(
+        reader.apply(
             new Query.GetShardView(
-                primary.shardId(), changeIds, state.getStored().catalogVersion()),
-            TIMEOUT);
+                primary.shardId(), changeIds, state.getStored().catalogVersion()));
+    return publishView(new LeasedView(view, changeIds, sentNanos));
+  }
+
+  /** Of two overlapping reads, the older result is discarded. */
+  private synchronized LeasedView publishView(LeasedView leased) {
+    ShardView view = leased.view();
+    if (leased.sentNanos() - publicationNanos < 0 && view.position() < publishedPosition) {
+      return leased;
+    }
+    publicationNanos = System.nanoTime();
+    publishedPosition = view.position();
     ShardPlacement placement = view.placement();
     if (placement == null || placement.term() != primary.term()) {
       latest = null;
       throw new RequestDeclinedException(
           "term %d of shard %d has ended".formatted(primary.term(), primary.shardId()));
     }
-    LeasedView leased = new LeasedView(view, changeIds, sentNanos);
     state.getChanges().forEach(change -> change.observeView(leased));
     state.getCatalogObserver().observeView(view);
     latest = leased;
