@@ -1,9 +1,9 @@
 package dev.lockstep.core.model;
 
-import java.util.ArrayList;
-import java.util.HashMap;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.OptionalField;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

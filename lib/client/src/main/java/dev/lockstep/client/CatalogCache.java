@@ -88,7 +88,9 @@ public final class CatalogCache {
     return prefetcher;
   }
 
-  /** Replaces catalog {@code version}, which a shard has refused, by a newer one if there is any. */
+  /**
+   * Replaces catalog {@code version}, which a shard has refused, by a newer one if there is any.
+   */
   public void replaceStaleCatalog(long version) throws InterruptedException {
     Catalog prefetched = prefetcher.awaitNewerCatalog(version, PREFETCH_TIMEOUT).orElse(null);
     if (prefetched != null) {

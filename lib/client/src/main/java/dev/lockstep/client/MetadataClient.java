@@ -1,6 +1,5 @@
 package dev.lockstep.client;
 
-import dev.lockstep.core.model.Catalog;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.Json;
 import dev.lockstep.common.NodeConfig;
@@ -9,6 +8,7 @@ import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.ShardView;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.Topology;
 import dev.lockstep.rpc.NodeContext;

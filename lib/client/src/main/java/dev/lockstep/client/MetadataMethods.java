@@ -1,15 +1,15 @@
 package dev.lockstep.client;
 
-import java.time.Duration;
-import dev.lockstep.core.model.ProtocolTimeouts;
-import dev.lockstep.core.model.CatalogUpdate;
-import dev.lockstep.core.metadata.ShardView;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.metadata.ShardView;
+import dev.lockstep.core.model.CatalogUpdate;
+import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.rpc.RpcMethod;
+import java.time.Duration;
 import java.util.Set;
 
 /** The methods of a metadata replica. One that cannot serve a request declines it. */

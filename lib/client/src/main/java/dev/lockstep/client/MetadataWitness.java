@@ -1,6 +1,5 @@
 package dev.lockstep.client;
 
-import java.nio.charset.StandardCharsets;
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.common.Json;
 import dev.lockstep.common.NodeRole;
@@ -11,6 +10,7 @@ import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -110,7 +110,8 @@ public final class MetadataWitness {
       throws IOException {
     WitnessedPosition advanced = observed.max(position);
     position = advanced;
-    String json = Json.toText(new StoredPosition(FORMAT_VERSION, advanced.index(), advanced.term()));
+    String json =
+        Json.toText(new StoredPosition(FORMAT_VERSION, advanced.index(), advanced.term()));
     DurableFiles.overwriteSector(
         file, (json + " ".repeat(FILE_BYTES - json.length())).getBytes(StandardCharsets.UTF_8));
     return advanced;

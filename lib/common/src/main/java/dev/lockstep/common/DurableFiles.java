@@ -1,12 +1,12 @@
 package dev.lockstep.common;
 
-import java.nio.ByteBuffer;
-import java.nio.file.StandardOpenOption;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 
 /** File operations whose effect survives a power loss. */
 public final class DurableFiles {
@@ -26,7 +26,9 @@ public final class DurableFiles {
    * atomically. If the size is unchanged, no commit of the file system's journal delays it.
    */
   public static void overwriteSector(Path file, byte[] content) throws IOException {
-    if (content.length > SECTOR_BYTES || !Files.exists(file) || Files.size(file) != content.length) {
+    if (content.length > SECTOR_BYTES
+        || !Files.exists(file)
+        || Files.size(file) != content.length) {
       writeAtomically(file, content);
       return;
     }

@@ -1,7 +1,7 @@
 package dev.lockstep.gateway;
 
-import dev.lockstep.client.CatalogPrefetcher;
 import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.CatalogPrefetcher;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeWaiters;
 import dev.lockstep.client.MetadataClient;

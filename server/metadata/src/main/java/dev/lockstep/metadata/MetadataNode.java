@@ -1,6 +1,5 @@
 package dev.lockstep.metadata;
 
-import dev.lockstep.core.metadata.ShardView;
 import dev.lockstep.client.MembershipFollower;
 import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.common.Json;
@@ -11,6 +10,7 @@ import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.metadata.ShardView;
 import dev.lockstep.core.model.Membership;
 import dev.lockstep.rpc.LeaderCandidate;
 import dev.lockstep.rpc.Metrics;

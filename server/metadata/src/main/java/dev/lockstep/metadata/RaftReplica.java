@@ -1,6 +1,5 @@
 package dev.lockstep.metadata;
 
-import java.util.function.BooleanSupplier;
 import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.common.Json;
 import dev.lockstep.core.metadata.Command;
@@ -19,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;

@@ -104,12 +104,7 @@ final class ShardPrimary implements AutoCloseable {
     dispatcher =
         new OperationDispatcher(
             new OperationExecutor(
-                primary.shardId(),
-                state,
-                store,
-                scheduler,
-                dataService::getSwapGate,
-                handoff),
+                primary.shardId(), state, store, scheduler, dataService::getSwapGate, handoff),
             views,
             new CatalogReconciler(
                 state, catalogStore, environment, dataService, scheduler, unrecordedRelations));

@@ -4,35 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.function.BooleanSupplier;
-import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.client.MetadataUnavailableException;
-import dev.lockstep.client.MoveMethods;
-import dev.lockstep.common.Polling;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.HandoffCommand;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
-import dev.lockstep.core.model.ChangePlan;
-import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.move.MoveSourceChange;
 import dev.lockstep.postgres.state.StateStore;
-import dev.lockstep.rpc.RpcException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,7 +138,9 @@ record SourceHandoff(
       long recordedMillis = gate.getClosedMillis();
       CommandResult result =
           castVote(
-              changeId, voteAttempt, gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS));
+              changeId,
+              voteAttempt,
+              gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS));
       long votedMillis = gate.getClosedMillis();
       BooleanSupplier hasVoteEnded = () -> change.getRecord().phase() != ChangePhase.VOTING;
       if (result instanceof CommandResult.ChangeResult(Change voted)
@@ -162,8 +151,8 @@ record SourceHandoff(
       state.awaitCondition(
           hasVoteEnded, gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS));
       LOG.info(
-          "change={} shard={} handoff: writers ended after {} ms, drained after {} ms, recorded after"
-              + " {} ms, voted after {} ms, phase {} after {} ms",
+          "change={} shard={} handoff: writers ended after {} ms, drained after {} ms, recorded"
+              + " after {} ms, voted after {} ms, phase {} after {} ms",
           changeId,
           shardId,
           stoppedMillis,

@@ -1,10 +1,10 @@
 package dev.lockstep.shard.control;
 
-import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.SharedRead;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.ShardView;
+import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.RequestDeclinedException;

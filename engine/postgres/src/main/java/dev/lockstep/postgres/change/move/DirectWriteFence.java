@@ -20,25 +20,25 @@ record DirectWriteFence(TableLayout layout) {
       "BEGIN RAISE EXCEPTION 'cannot write to \"%\": it is moving to another shard', TG_TABLE_NAME"
           + " USING ERRCODE = '55006'; END";
 
-  /** Creates the trigger of {@code partition}, which the caller has locked. */
-  void createTrigger(Connection connection, PartitionTables partition) throws SQLException {
-    allowWrites(connection);
-    Jdbc.execute(
-        connection,
-        """
-        CREATE TRIGGER %1$s AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW
-          WHEN (SESSION_USER IN (%3$s, %4$s)) EXECUTE FUNCTION %5$s();
-        ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$s
-        """
-            .formatted(
-                quoteIdentifier(layout.getTemporaryName("direct_writes")),
-                partition.getLiveTable(),
-                quoteLiteral(PostgresRole.AGENT.getRoleName()),
-                quoteLiteral(PostgresRole.ADMIN.getRoleName()),
-                getFunction()));
+  /** Returns the statements that create the trigger. {@link #allowWrites} must precede them. */
+  String buildTriggerScript(PartitionTables partition) {
+    return """
+    CREATE TRIGGER %1$s AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW
+      WHEN (SESSION_USER IN (%3$s, %4$s)) EXECUTE FUNCTION %5$s();
+    ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$s
+    """
+        .formatted(
+            quoteIdentifier(layout.getTemporaryName("direct_writes")),
+            partition.getLiveTable(),
+            quoteLiteral(PostgresRole.AGENT.getRoleName()),
+            quoteLiteral(PostgresRole.ADMIN.getRoleName()),
+            getFunction());
   }
 
-  /** The caller must block the writers, which see the new body when they acquire their lock. */
+  /**
+   * The caller must block the writers at its commit. They see the new body when they acquire their
+   * lock.
+   */
   void refuseWrites(Connection connection) throws SQLException {
     Jdbc.execute(connection, CaptureTriggers.buildFunction(getFunction(), "", REFUSAL_BODY));
   }

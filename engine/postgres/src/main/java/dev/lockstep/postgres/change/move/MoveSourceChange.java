@@ -25,10 +25,11 @@ import dev.lockstep.postgres.change.capture.CaptureTriggers;
 import dev.lockstep.postgres.change.capture.OutgoingPartitions;
 import dev.lockstep.postgres.change.capture.Watermark;
 import dev.lockstep.postgres.change.checkpoint.PartitionTables;
+import dev.lockstep.postgres.state.CatalogRecords;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,14 +47,6 @@ public final class MoveSourceChange implements ChangeExecution {
           Duration.ofMillis(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS / 2),
           Duration.ZERO,
           Duration.ZERO);
-
-  /**
-   * Each new trigger blocks all batches and invalidates their plans, so writers recover before the
-   * next.
-   */
-  private static final int CAPTURE_DELAY_RATIO = 10;
-
-  private static final Duration MAX_CAPTURE_DELAY = Duration.ofMillis(400);
 
   private final ChangeExecution local;
   private final ChangeConnections connections;
@@ -110,9 +103,9 @@ public final class MoveSourceChange implements ChangeExecution {
             layout.getLiveTable(),
             local instanceof PlacementChange placement ? placement.getLockMode() : "SHARE",
             Durability.ASYNCHRONOUS,
-            _ -> {},
+            fence::refuseWrites,
             this::checkCapture,
-            fence::refuseWrites),
+            _ -> {}),
         local instanceof PlacementChange ? READER_POLICY : LockPolicy.terminateAfter(Duration.ZERO),
         gate);
   }
@@ -162,11 +155,14 @@ public final class MoveSourceChange implements ChangeExecution {
             connections.callWithConnection(
                 connection -> TableIndexes.readKeyColumns(connection, layout.getLiveTable())));
     try {
-      for (PartitionTables partition : listBusiestFirst()) {
-        long startNanos = System.nanoTime();
-        startCapture(triggers, partition);
-        long delayNanos = (System.nanoTime() - startNanos) * CAPTURE_DELAY_RATIO;
-        Thread.sleep(Duration.ofNanos(Math.min(delayNanos, MAX_CAPTURE_DELAY.toNanos())));
+      List<PartitionTables> partitions = connections.callWithConnection(this::listUncaptured);
+      if (connections.callWithConnection(connection -> isWholeTable(connection, partitions))) {
+        // A lock on any partition stops all batches, and a new trigger invalidates all their plans.
+        startCapture(triggers, layout.getLiveTable(), partitions);
+      } else {
+        for (PartitionTables partition : partitions) {
+          startCapture(triggers, partition.getLiveTable(), List.of(partition));
+        }
       }
     } catch (SQLException failure) {
       throw SqlState.UNDEFINED_TABLE.equals(failure.getSQLState())
@@ -176,36 +172,47 @@ public final class MoveSourceChange implements ChangeExecution {
     }
   }
 
-  /** The busiest partition, which the plan lists first, has the longest build. */
-  private List<PartitionTables> listBusiestFirst() throws SQLException, InterruptedException {
-    List<String> names = OutgoingPartitions.listMovedNames(intent);
-    return connections.callWithConnection(outgoing::readTables).stream()
-        .sorted(Comparator.comparingInt(partition -> names.indexOf(partition.name())))
-        .toList();
+  private List<PartitionTables> listUncaptured(Connection connection) throws SQLException {
+    List<PartitionTables> partitions = new ArrayList<>();
+    for (PartitionTables partition : outgoing.readTables(connection)) {
+      if (!new Watermark(partition).hasSequence(connection)) {
+        partitions.add(partition);
+      }
+    }
+    return partitions;
+  }
+
+  /** A lock on the whole table would also wait for the builds of the partitions that stay. */
+  private boolean isWholeTable(Connection connection, List<PartitionTables> partitions)
+      throws SQLException {
+    return partitions.size() > 1
+        && partitions.size() == CatalogRecords.readPartitions(connection, intent.tableId()).size();
   }
 
   /** No insert is logged until the target raises the watermark. */
-  private void startCapture(CaptureTriggers triggers, PartitionTables partition)
+  private void startCapture(
+      CaptureTriggers triggers, String lockedTable, List<PartitionTables> partitions)
       throws SQLException, InterruptedException {
-    Watermark watermark = new Watermark(partition);
-    if (!connections.callWithConnection(watermark::hasSequence)) {
-      locks.runTransaction(
-          new WriterLocks.LockedTransaction(
-              partition.getLiveTable(),
-              "SHARE ROW EXCLUSIVE",
-              Durability.ASYNCHRONOUS,
-              _ -> {},
-              connection -> {
-                triggers.createLog(connection, partition);
-                watermark.setBlock(connection, 0);
-              },
-              connection -> {
-                VerbatimSql.executeAll(
-                    connection, CaptureTriggers.buildTriggerStatements(partition));
-                fence.createTrigger(connection, partition);
-              }),
-          LockPolicy.WAIT);
+    List<String> statements = new ArrayList<>();
+    for (PartitionTables partition : partitions) {
+      statements.addAll(CaptureTriggers.buildTriggerStatements(partition));
+      statements.add(fence.buildTriggerScript(partition));
     }
+    locks.runTransaction(
+        new WriterLocks.LockedTransaction(
+            lockedTable,
+            "SHARE ROW EXCLUSIVE",
+            Durability.ASYNCHRONOUS,
+            _ -> {},
+            connection -> {
+              fence.allowWrites(connection);
+              for (PartitionTables partition : partitions) {
+                triggers.createLog(connection, partition);
+                new Watermark(partition).setBlock(connection, 0);
+              }
+            },
+            connection -> VerbatimSql.executeAll(connection, statements)),
+        LockPolicy.WAIT);
   }
 
   @Override
