@@ -4,6 +4,14 @@ import static dev.lockstep.acceptance.metadata.MetadataGroup.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.Map;
+import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.core.metadata.CatalogCommand;
+import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.cluster.ClusterConnection;
@@ -135,6 +143,38 @@ class MetadataGroupTest {
 
       group.killReplicas(4);
       assertThat(metadata.readLeaseAge(0)).failsWithin(TIMEOUT);
+    }
+  }
+
+  @Test
+  void waitingReadsFindEachLeaderAndReturnItsState() throws Exception {
+    try (MetadataGroup group = new MetadataGroup()) {
+      MetadataClient metadata = group.getCluster().connection().metadata();
+      metadata.execute(
+          new PlacementCommand.InitializeTopology(List.of(List.of("shard-0"))), TIMEOUT);
+      for (String name : List.of("a", "b")) {
+        Catalog known = metadata.query(new Query.GetCatalog(), TIMEOUT);
+        await()
+            .atMost(TIMEOUT)
+            .ignoreException(MetadataUnavailableException.class)
+            .until(() -> metadata.awaitCatalog(known).equals(known));
+
+        metadata.execute(
+            new CatalogCommand.CreateTable(
+                name,
+                new TableDefinition(name, "", Map.of(), "day", KeyType.DATE),
+                TableSchema.EMPTY),
+            TIMEOUT);
+
+        Catalog newest =
+            await()
+                .atMost(TIMEOUT)
+                .ignoreException(MetadataUnavailableException.class)
+                .until(() -> metadata.awaitCatalog(known), _ -> true);
+        assertThat(newest.findTable(name)).isPresent();
+        assertThat(newest).isEqualTo(metadata.query(new Query.GetCatalog(), TIMEOUT));
+        group.killReplicas(group.waitForLeader());
+      }
     }
   }
 
