@@ -9,13 +9,9 @@ import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.state.StoredState.StoredChange;
-import dev.lockstep.postgres.state.StoredState.StoredTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +19,20 @@ import org.jspecify.annotations.Nullable;
  * confirms replication before it reports their effect. Thread-safe.
  */
 public final class StateStore implements AutoCloseable {
+  /** One round trip, because writers wait for the read that follows a swap. */
+  private static final String QUERY_STATE =
+      """
+      SELECT json_build_object(
+        'epoch', epoch, 'catalogVersion', catalog_version, 'minimumCatalogVersion', minimum_catalog_version,
+        'tables', (
+          SELECT coalesce(json_object_agg(table_id, json_build_object('tableId', table_id, 'name', table_name,
+            'schemaVersion', schema_version, 'adoptedNamespace', adopted_namespace)), '{}')
+          FROM lockstep.managed_table),
+        'markedChanges', ARRAY(
+          SELECT json_build_object('phase', phase, 'record', record) FROM lockstep.change_state WHERE marked))
+      FROM lockstep.shard_state
+      """;
+
   private final ConnectionSource source;
   private @Nullable Connection openConnection;
   private boolean closed;
@@ -54,26 +64,11 @@ public final class StateStore implements AutoCloseable {
   /** Reads the state from one snapshot. */
   public StoredState readState() throws SQLException {
     return callWithConnection(
-        connection -> Jdbc.callInTransaction(connection, StateStore::readSnapshot));
-  }
-
-  private static StoredState readSnapshot(Connection connection) throws SQLException {
-    Jdbc.execute(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
-    Map<Long, StoredTable> tables =
-        Jdbc.queryList(
+        connection ->
+            Jdbc.queryOne(
                 connection,
-                "SELECT table_id, table_name, schema_version, adopted_namespace FROM"
-                    + " lockstep.managed_table",
-                row ->
-                    new StoredTable(
-                        row.getLong(1), row.getString(2), row.getLong(3), row.getString(4)))
-            .stream()
-            .collect(Collectors.toUnmodifiableMap(StoredTable::tableId, Function.identity()));
-    List<StoredChange> changes = readChanges(connection, "marked");
-    return Jdbc.queryOne(
-        connection,
-        "SELECT epoch, catalog_version, minimum_catalog_version FROM lockstep.shard_state",
-        row -> new StoredState(row.getLong(1), row.getLong(2), row.getLong(3), tables, changes));
+                QUERY_STATE,
+                row -> Json.fromText(row.getString(1), StoredState.class)));
   }
 
   /** Returns the stored phase of a change, or IDLE if the shard has no record of it. */

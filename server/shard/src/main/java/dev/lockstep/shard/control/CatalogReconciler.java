@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param store has its own connection, because these transactions wait for table locks
  * @param unrefreshedTables the tables with a new partition that some backend may not see
  * @param indexedVersions by table id, the schema version whose index names are known to be unique
+ * @param stateInDoubt whether {@code state} can lack a modification
  */
 record CatalogReconciler(
     LocalState state,
@@ -47,7 +49,8 @@ record CatalogReconciler(
     OperationScheduler scheduler,
     UnrecordedRelations unrecordedRelations,
     Set<String> unrefreshedTables,
-    Map<Long, Long> indexedVersions) {
+    Map<Long, Long> indexedVersions,
+    AtomicBoolean stateInDoubt) {
   @FunctionalInterface
   private interface Modification {
     void run() throws SQLException, InterruptedException;
@@ -68,7 +71,8 @@ record CatalogReconciler(
         scheduler,
         unrecordedRelations,
         new HashSet<>(),
-        new HashMap<>());
+        new HashMap<>(),
+        new AtomicBoolean());
   }
 
   /**
@@ -80,7 +84,9 @@ record CatalogReconciler(
       return;
     }
     // The previous call may have lost the reply to a commit.
-    state.reloadState();
+    if (stateInDoubt.get()) {
+      reloadState();
+    }
     boolean hasAllRevisions = CatalogPlanner.hasAllRevisions(catalog, this::getLocalVersion);
     List<Modification> operations = new ArrayList<>();
     for (StoredTable stored : state.getStored().tables().values()) {
@@ -107,11 +113,17 @@ record CatalogReconciler(
           SqlState.LOCK_NOT_AVAILABLE);
     }
     try {
+      stateInDoubt.set(true);
       modification.run();
-      state.reloadState();
+      reloadState();
     } finally {
       scheduler.releaseTable(tableId);
     }
+  }
+
+  private void reloadState() throws SQLException {
+    state.reloadState();
+    stateInDoubt.set(false);
   }
 
   private static @Nullable SQLException runAll(List<Modification> operations)
