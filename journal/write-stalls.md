@@ -1,7 +1,8 @@
 # Write stalls during a rewrite
 
 **Problem.** With [isolation](bulk-isolation.md#against-the-release), a rewrite was slower than in `db3fff21` and stalled writes for up to
-3 s. We suspected the controller's start at its maximum level. **No variant below removed the stalls, so the controller is unchanged.**
+3 s. We suspected the controller's start at its maximum level. **No level removed the stalls, so the controller is unchanged.**
+Most came from [the agent's own writeback](#zeroed-pages).
 
 **Method.** `lockstep bench rewrite --partitions 8 --rows 600000 --rate 3000`, three copies on one 32-core virtual machine and disk, with
 4 or 5 s of warm-up. It was modified to repeat the change in one cluster without checking the clients' writes, and to sample wait events,
@@ -57,3 +58,46 @@ only 63% of the time on a quiet target.
 
 Alone on an idle disk of the 32-core machine, the gate's two threads use 50, 47 and 53 ms of CPU time per second, instead of 170, 167
 and 159. Neither the 2-core hosts nor the move were measured again.
+
+## Zeroed pages
+
+We then sampled, for each second, the bytes that each kind of process dirtied and the bytes that reached the disk. Replay extends a copy with zeroed pages
+and keeps the rows in shared buffers. The [`ExtensionFlusher`](steady-baseline.md#checkpoints) wrote those zeros on both standbys, in a burst every 100 ms, and
+no gate covered it: about 2 GB of a change's 6 GB. The command is as above, with 10 s of warm-up and a new cluster for each run, on a quiet machine.
+
+| Variant | Time, s | Write p99, ms | Longest write, ms |
+|---|--:|--:|--:|
+| Unchanged | 16.9, 10.5, 10.6 | 211, 140, 598 | 293, 179, 659 |
+| Frozen for up to 95% of the time | 10.1 | 164 | 199 |
+| No flusher | 10.1 | 31 | 79 |
+| Both | 10.2 | 47 | 89 |
+
+Without the flusher, a checkpoint's fsync or the kernel writes those pages at once. So it stays, but between checkpoints it writes growth above 20 MiB/s
+with a lag of 20 s, in evenly spaced pieces. When a checkpoint starts, it leaves its backlog to that checkpoint, which writes the same pages with their rows.
+The cleanup now also pauses for eight times a drop's duration. The two were measured together, alternately with their parent:
+
+| Build | Time, s | Write p99, ms | Longest write, ms | The processors waited for the hypervisor, s |
+|---|--:|--:|--:|--:|
+| Before | 44.4, 22.4, 10.5 | 19,792, 643, 41 | 19,923, 692, 77 | 311, 106, 1 |
+| After | 9.7, 9.3, 10.4 | 55, 65, 63 | 94, 111, 114 | 313, 51, 1 |
+
+The first two runs before lost up to 13 cores to steal time, so they overstate the gain. Part of the writeback now follows the change, outside the measured period.
+In all three runs after, the longest write came in the last second, with the swap and the first `DROP TABLE`. Delaying that drop would only move it out
+of the measurement. PostgreSQL truncates all files of a table at once, and punching holes beforehand would destroy data if a failover lost the swap.
+
+## The checkpoint after a move
+
+A move's new owner [wrote 400 MiB/s for two seconds](parallel-moves-profile.md). Plain PostgreSQL shows the same shape: 3.5 million rows in shared buffers, two
+indexes with random keys, 54,000 inserts/s, and a checkpoint that the WAL's size starts. One run each, on a tmpfs:
+
+| `checkpoint_completion_target` | WAL in the first seconds, MiB/s | The checkpointer's writes, MiB/s | Highest sum |
+|---|--:|--:|--:|
+| 0.25 | 43, 122, 26, 15 | 47, 194, 42, 22 | 316 |
+| 0.9 | 60, 95, 33, 25 | 27, 51, 20, 15 | 146 |
+
+The first insert into each index page logs its image. The checkpointer measures its schedule in WAL, so it accelerates during that very burst. The
+images cannot be spread, but the checkpointer can. A higher target alone shortens the distance between checkpoints, so a busy server now gets it together with up to 52% more
+`max_wal_size`, from spare disk space. **This was not measured on a cluster.**
+
+`max_wal_size` is also what a restart replays. Standbys report the bytes that they replay per second of CPU time, and it is limited to two minutes of that.
+On a large disk a busy shard can therefore have more checkpoints than before. No recovery was timed.
