@@ -109,6 +109,17 @@ final class RoutineGrants {
       """
           .replace("{libraries}", RoutineRole.TABLE_FREE_LIBRARIES);
 
+  static final String CREATE_TUPLE_FUNCTION =
+      """
+      CREATE OR REPLACE FUNCTION lockstep_isolation.record_routine_tuples() RETURNS event_trigger
+      LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+      BEGIN
+        -- Without one of these words, parse_grantees finds no grantee of a routine.
+        PERFORM set_config('lockstep.routine_tuples', CASE WHEN current_query() ~* '\\m(all|execute)\\M'
+          THEN ARRAY(SELECT ctid FROM pg_proc WHERE oid >= 16384)::text ELSE '{}' END, true);
+      END $$;
+      """;
+
   /**
    * Event triggers fire in the order of their names, so this one precedes the conversion to
    * SECURITY DEFINER. PostgreSQL reports neither the objects nor the grantees of a GRANT or REVOKE.
@@ -121,13 +132,7 @@ final class RoutineGrants {
    * names the routine role in its statements, and sets the mark by itself.
    */
   private static final String CREATE_FLAG_TRIGGER =
-      """
-      CREATE ROLE lockstep_named_default;
-      CREATE FUNCTION lockstep_isolation.record_routine_tuples() RETURNS event_trigger
-      LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-      BEGIN
-        PERFORM set_config('lockstep.routine_tuples', ARRAY(SELECT ctid FROM pg_proc WHERE oid >= 16384)::text, true);
-      END $$;
+      "CREATE ROLE lockstep_named_default;" + CREATE_TUPLE_FUNCTION + """
       CREATE EVENT TRIGGER lockstep_record_routine_tuples ON ddl_command_start
       WHEN TAG IN ('GRANT', 'REVOKE') EXECUTE FUNCTION lockstep_isolation.record_routine_tuples();
       CREATE FUNCTION lockstep_isolation.parse_grantees(script text, command text) RETURNS text[] RETURN ARRAY(

@@ -89,6 +89,12 @@ public final class RoutineRole {
           AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE in_extension)) THEN
           RETURN;
         END IF;
+        -- A change creates a function for each partition, so a scan of all routines would be quadratic.
+        IF tg_tag = 'CREATE FUNCTION' AND (SELECT bool_and(schema_name ~ '^lockstep_t[0-9]'
+            AND (SELECT proowner FROM pg_proc WHERE oid = objid) = 'lockstep_agent'::regrole)
+          FROM pg_event_trigger_ddl_commands()) THEN
+          RETURN;
+        END IF;
         -- The handler is missing at first, and after DROP OWNED ... CASCADE.
         IF to_regproc('lockstep_isolation.run_block') IS NULL THEN
           CREATE FUNCTION lockstep_isolation.run_block(internal) RETURNS void
@@ -132,6 +138,11 @@ public final class RoutineRole {
         END LOOP;
       END $$;
       """;
+
+  /** Whether an earlier release has installed the isolation function. */
+  static final String IS_OUTDATED =
+      "strpos(prosrc, '^lockstep_t[0-9]') = 0 FROM pg_proc WHERE oid ="
+          + " 'lockstep_isolation.isolate_routines'::regproc";
 
   private static final String CREATE_EVENT_TRIGGER =
       """

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.table;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -191,6 +193,45 @@ GRANT USAGE ON SCHEMA tools TO PUBLIC
 
       Jdbc.execute(client, "RESET ROLE; SET SESSION AUTHORIZATION application");
       assertThat(Jdbc.queryList(client, "TABLE rates", row -> row.getInt(1))).containsExactly(1, 2);
+    }
+  }
+
+  /** A change runs both statements for each partition. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void captureDdlDoesNotScanTheRoutines(boolean upgrades) throws Exception {
+    int routineCount = 300;
+    String createFunction = "CREATE FUNCTION lockstep_t1_w2.f%d() RETURNS int RETURN 1;";
+    String grant = "GRANT SELECT ON lockstep_t1_w2.watermark TO PUBLIC;";
+    String countReads =
+        "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_sys_tables WHERE relname = 'pg_proc'";
+    try (TemporaryPostgres postgres = new TemporaryPostgres().start();
+        Connection admin = postgres.getAdminLogin().openConnection();
+        Connection agent = postgres.getAgentLogin().openConnection()) {
+      ClientRoles.installRoles(postgres.getAdminLogin());
+      if (upgrades) {
+        for (String name : List.of("isolate_routines", "record_routine_tuples")) {
+          Jdbc.execute(
+              admin,
+              """
+              CREATE OR REPLACE FUNCTION lockstep_isolation.%s() RETURNS event_trigger
+              LANGUAGE plpgsql AS 'BEGIN PERFORM max(prosrc) FROM pg_proc; END'
+              """
+                  .formatted(name));
+        }
+        ClientRoles.installRoles(postgres.getAdminLogin());
+      }
+      Jdbc.execute(
+          agent, "BEGIN; CREATE SCHEMA lockstep_t1_w2; CREATE SEQUENCE lockstep_t1_w2.watermark");
+      for (int index = 0; index < routineCount; index++) {
+        Jdbc.execute(agent, createFunction.formatted(index));
+      }
+      long previousCount = Jdbc.queryOne(agent, countReads, row -> row.getLong(1));
+
+      Jdbc.execute(agent, grant + createFunction.formatted(routineCount));
+
+      long readCount = Jdbc.queryOne(agent, countReads, row -> row.getLong(1)) - previousCount;
+      assertThat(readCount).isLessThan(routineCount);
     }
   }
 
