@@ -115,7 +115,9 @@ public final class ClientRoles {
             connection, RoutineRole.CREATE_ISOLATION_FUNCTION + SharedObjects.INSTALL_SCRIPT);
       }
       if (isTrue(connection, RoutineRole.IS_OUTDATED)) {
-        Jdbc.execute(connection, RoutineRole.CREATE_ISOLATION_FUNCTION + RoutineGrants.CREATE_TUPLE_FUNCTION);
+        Jdbc.execute(
+            connection,
+            RoutineRole.CREATE_ISOLATION_FUNCTION + RoutineGrants.CREATE_TUPLE_FUNCTION);
       }
       if (isTrue(connection, NestedDdlGuard.IS_MISSING)) {
         Jdbc.execute(connection, NestedDdlGuard.INSTALL_SCRIPT);

@@ -6,11 +6,21 @@ import static dev.lockstep.postgres.change.TableFixture.waitUntilReady;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.core.build.BuildCheckpoint;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.build.copy.BinaryCopy;
+import dev.lockstep.postgres.change.build.copy.CopyStream;
+import dev.lockstep.postgres.change.checkpoint.PartitionTables;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -204,6 +214,66 @@ class FrozenCopyTest {
     table.executeOnBoth("UPDATE t SET n = 1 WHERE id <= 3000");
     lockHolder.close();
     table.commitAndCompare(change);
+  }
+
+  /** With no time left, each stream copies one chunk. Only the first can freeze its rows. */
+  @Test
+  void commitsAtItsDeadlineAndContinuesFromTheCheckpoint() throws Exception {
+    table.beginChange(DDL);
+    String live = table.getLayout().qualifyLive("p0");
+    String copy = table.getLayout().qualifyShadow("p0");
+    long blockCount = PartitionTables.readBlockCount(lockHolder, live);
+    long chunkBlockCount = Math.ceilDiv(blockCount, 3);
+    ChangeConnections connections =
+        table.registerResource(
+            new ChangeConnections(
+                table.getEnvironment(), table.getLayout(), new SessionSettings(Map.of())));
+    Throttle throttle = new Throttle(table.getEnvironment(), connections);
+    CopyStream.Source source =
+        new CopyStream.Source() {
+          @Override
+          public CopyStream.Relay openRelay(BinaryCopy target) {
+            String rows = "SELECT day, id FROM " + live + " WHERE ";
+            return new CopyStream.Relay(
+                1,
+                chunkBlockCount,
+                chunk ->
+                    BinaryCopy.exportBatches(
+                        lockHolder,
+                        rows + chunk.buildCondition(),
+                        64 << 10,
+                        (file, _) -> target.importRows(file)));
+          }
+
+          @Override
+          public long findEndBlock() {
+            return blockCount;
+          }
+
+          @Override
+          public boolean permitsStream(Duration idleTime) {
+            return true;
+          }
+        };
+    Connection snapshot = openSnapshot();
+    AtomicLong rowCount = new AtomicLong();
+    List<BuildCheckpoint> checkpoints = new ArrayList<>(List.of(BuildCheckpoint.INITIAL));
+
+    while (checkpoints.getLast().phase() != PartitionPhase.INDEXING) {
+      CopyStream stream = new CopyStream(source, connections, throttle, rowCount, Duration.ZERO);
+      checkpoints.add(
+          connections.callInTransaction(
+              ChangeConnections.Durability.LOCAL,
+              target ->
+                  stream.copyBlocks(
+                      target, copy, List.of("day", "id"), checkpoints.getLast(), blockCount)));
+    }
+
+    assertThat(checkpoints)
+        .extracting(BuildCheckpoint::startBlock)
+        .containsExactly(0L, chunkBlockCount, 2 * chunkBlockCount, blockCount);
+    assertThat(table.queryNumber("SELECT count(*) FROM " + copy)).isEqualTo(ROW_COUNT);
+    assertThat(countFrozenRows(snapshot)).isStrictlyBetween(0, ROW_COUNT / 2);
   }
 
   @Test

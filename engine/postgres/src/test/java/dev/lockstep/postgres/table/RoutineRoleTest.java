@@ -1,7 +1,5 @@
 package dev.lockstep.postgres.table;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +10,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutineRoleTest {
   @Test
@@ -204,7 +204,8 @@ GRANT USAGE ON SCHEMA tools TO PUBLIC
     String createFunction = "CREATE FUNCTION lockstep_t1_w2.f%d() RETURNS int RETURN 1;";
     String grant = "GRANT SELECT ON lockstep_t1_w2.watermark TO PUBLIC;";
     String countReads =
-        "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_sys_tables WHERE relname = 'pg_proc'";
+        "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_sys_tables WHERE relname ="
+            + " 'pg_proc'";
     try (TemporaryPostgres postgres = new TemporaryPostgres().start();
         Connection admin = postgres.getAdminLogin().openConnection();
         Connection agent = postgres.getAgentLogin().openConnection()) {

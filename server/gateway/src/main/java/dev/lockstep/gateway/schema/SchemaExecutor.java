@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.schema;
 
-
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.Session;

@@ -2,11 +2,11 @@ package dev.lockstep.postgres.change.build.copy;
 
 import static dev.lockstep.postgres.change.build.context.ChunkCursor.BLOCK_BYTES;
 
-import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.build.context.BuildContext;
+import dev.lockstep.postgres.change.build.context.ChunkCursor;
 import dev.lockstep.postgres.change.build.context.CopyStreams;
 import dev.lockstep.postgres.change.build.context.RejectedRowLocator;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints.BlockRange;
@@ -64,7 +64,13 @@ public final class ChunkCopier {
     long uncopiedBlockCount =
         uncopiedRanges.stream().mapToLong(range -> range.end() - range.start()).sum();
     copiedRowCount.set(Math.round((checkpoint.blockCount() - uncopiedBlockCount) * rowsPerBlock));
-    long maxBlockCount = Math.max(1, Math.round(MAX_CHUNK_BLOCKS * readHeapFraction()));
+    long maxBlockCount =
+        context
+            .connections()
+            .callWithConnection(
+                connection ->
+                    ChunkCursor.scaleBlockCount(
+                        connection, checkpoint.tables().getLiveTable(), MAX_CHUNK_BLOCKS));
     long bytesPerBlock = MAX_CHUNK_BLOCKS * BLOCK_BYTES / maxBlockCount;
 
     context.streams().addPartition(checkpoint.tables());
@@ -98,20 +104,6 @@ public final class ChunkCopier {
         }
       }
     }
-  }
-
-  /** Returns the share of the partition's bytes that is not in TOAST, which a chunk also copies. */
-  private double readHeapFraction() throws SQLException, InterruptedException {
-    return context
-        .connections()
-        .callWithConnection(
-            connection ->
-                Jdbc.queryOne(
-                    connection,
-                    "SELECT pg_relation_size(oid)::float8 / greatest(pg_table_size(oid), 1) FROM"
-                        + " (SELECT ?::regclass AS oid) live",
-                    row -> row.getDouble(1),
-                    checkpoint.tables().getLiveTable()));
   }
 
   private synchronized @Nullable BlockRange pollChunk(long maxBlockCount) {
