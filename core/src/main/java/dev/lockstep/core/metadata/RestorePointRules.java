@@ -55,6 +55,19 @@ public final class RestorePointRules {
         .map(shard -> "shard %d is %s".formatted(shard.getKey(), shard.getValue()));
   }
 
+  /** Returns whether a restore of {@code state} commits a prepared transaction with that DDL. */
+  public static boolean isDdlCommitted(MetadataSnapshot state, boolean isChange, String decisionId) {
+    MetadataStateMachine machine = new MetadataStateMachine();
+    machine.restoreSnapshot(state);
+    return isChange
+        ? machine
+            .query(new Query.GetChange(decisionId))
+            .findFirst()
+            .filter(change -> change.hasOutcome(Outcome.COMMIT))
+            .isPresent()
+        : machine.query(new Query.IsRequestAccepted(decisionId));
+  }
+
   /** Returns {@code snapshot} without the values that change in an idle cluster. */
   public static MetadataSnapshot removeTransientState(MetadataSnapshot snapshot) {
     MetadataState state = new MetadataState();

@@ -5,6 +5,7 @@ package dev.lockstep.core.recovery;
  *
  * @param wal the WAL that a restore must replay before the copy is consistent
  * @param byteCount the compressed size
+ * @param dataByteCount the uncompressed size
  */
 public record BaseBackup(
-    String backupId, String nodeName, long endTimeMillis, WalRange wal, long byteCount) {}
+    String backupId, String nodeName, long endTimeMillis, WalRange wal, long byteCount, long dataByteCount) {}

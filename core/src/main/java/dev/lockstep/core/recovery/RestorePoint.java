@@ -1,5 +1,6 @@
 package dev.lockstep.core.recovery;
 
+import java.util.Set;
 import dev.lockstep.core.model.WalPosition;
 import java.util.Map;
 
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param timeMillis the recorder's wall clock while the commits of all shards were paused
  * @param metadataId names the stored metadata, which consecutive points can share
  * @param positions by shard id, the end of the WAL that belongs to the state
+ * @param committedIds the transactions that can be prepared at a position, and have committed
  */
 public record RestorePoint(
-    long timeMillis, String metadataId, Map<Integer, WalPosition> positions) {}
+    long timeMillis, String metadataId, Map<Integer, WalPosition> positions, Set<String> committedIds) {}

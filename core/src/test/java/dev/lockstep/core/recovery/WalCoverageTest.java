@@ -49,6 +49,6 @@ class WalCoverageTest {
   }
 
   private static BaseBackup createBackup(long term, long startLsn, long endLsn) {
-    return new BaseBackup("backup", "node", 0, new WalRange(term, startLsn, endLsn), 1);
+    return new BaseBackup("backup", "node", 0, new WalRange(term, startLsn, endLsn), 1, 1);
   }
 }

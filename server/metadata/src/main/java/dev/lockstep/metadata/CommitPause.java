@@ -1,15 +1,20 @@
 package dev.lockstep.metadata;
 
-import dev.lockstep.client.BackupMethods;
-import dev.lockstep.client.repository.RepositoryMethods;
+import dev.lockstep.client.repository.PointMethods;
+import dev.lockstep.client.repository.PointMethods.Mark;
 import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.core.recovery.PauseGroup;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -17,15 +22,30 @@ import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 
 /**
- * Reads a WAL position on every primary while the client commits of all are paused. A cross-shard
- * transaction can be prepared at these positions. Its decision is a client commit and its record is
- * not deleted in a pause, so the restored shards resolve it as the source did.
+ * Reads a WAL position on every primary, each while its client commits are paused. No shard resumes
+ * before all have paused. A cross-shard transaction can be prepared at these positions. Its PREPARE
+ * and its decision are client commits, and no decision is deleted from before the first pause, so
+ * the restored shards resolve it as the source did.
  */
 final class CommitPause {
+  static final Duration MAX_TIMEOUT = Duration.ofMillis(400);
+
+  private static final Duration PREPARE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(5);
 
-  /** The state at {@code positions} has exactly the commits that preceded {@code timeMillis}. */
-  record Result(long timeMillis, Map<Integer, WalPosition> positions, Duration duration) {}
+  /**
+   * The state at {@code positions} has exactly the commits that preceded {@code timeMillis}.
+   *
+   * @param preparedIds includes the transactions that are prepared at {@code positions}
+   * @param committedIds those of them for which a shard has recorded the decision to commit
+   * @param duration the pause of the busiest shards
+   */
+  record Result(
+      long timeMillis,
+      Map<Integer, WalPosition> positions,
+      Set<String> preparedIds,
+      Set<String> committedIds,
+      Duration duration) {}
 
   private final RpcClient rpc;
   private final Map<Integer, String> primaries;
@@ -37,58 +57,74 @@ final class CommitPause {
     this.primaries = primaries;
   }
 
-  /** Pauses each shard for at most {@code timeout}. The positions have replicated on return. */
-  Result markPositions(String location, Duration timeout) throws IOException {
-    long startNanos = System.nanoTime();
+  /**
+   * Pauses the busiest shards for at most {@code timeout}. The positions have replicated on return.
+   */
+  Result markPositions(Duration timeout) throws IOException {
+    Map<Integer, WalPosition> positions = new TreeMap<>();
+    Set<String> preparedIds = new HashSet<>();
+    List<Integer> resumptionOrder = List.copyOf(primaries.keySet());
+    long startNanos = 0;
     long timeMillis;
-    Map<Integer, WalPosition> positions;
     Duration duration;
-    Map<Integer, CompletableFuture<Boolean>> resumptions;
+    Map<Integer, CompletableFuture<PointMethods.Outcomes>> resumptions;
     try {
-      checkAllTrue(
-          awaitReplies(
-              callAll(
-                  BackupMethods.PAUSE_COMMITS,
-                  shardId -> new BackupMethods.PauseRequest(shardId, pauseId, timeout.toMillis()),
-                  timeout)),
-          timeout);
+      List<PauseGroup> groups =
+          PauseGroup.computeGroups(
+              awaitReplies(
+                  callShards(
+                      primaries.keySet(),
+                      PointMethods.PREPARE_POINT,
+                      shardId -> new PointMethods.PrepareRequest(shardId, pauseId),
+                      PREPARE_TIMEOUT)));
+      resumptionOrder =
+          groups.stream().flatMap(group -> group.shardIds().stream()).toList().reversed();
+      for (PauseGroup group : groups) {
+        startNanos = System.nanoTime();
+        markGroup(group, timeout)
+            .forEach(
+                (shardId, mark) -> {
+                  positions.put(shardId, mark.position());
+                  preparedIds.addAll(mark.preparedIds());
+                });
+      }
       // Rounding up keeps every commit of the point at or before its time.
       timeMillis = System.currentTimeMillis() + 1;
-      positions =
-          awaitReplies(
-              callAll(
-                  RepositoryMethods.MARK_POINT,
-                  shardId -> new RepositoryMethods.ShardRequest(shardId, location),
-                  timeout));
+      duration = Duration.ofNanos(System.nanoTime() - startNanos);
     } finally {
       resumptions =
-          callAll(
-              BackupMethods.RESUME_COMMITS,
-              shardId -> new BackupMethods.ResumeRequest(shardId, pauseId),
+          callShards(
+              resumptionOrder,
+              PointMethods.FINISH_POINT,
+              shardId -> new PointMethods.FinishRequest(shardId, pauseId, preparedIds),
               RESUME_TIMEOUT);
-      duration = Duration.ofNanos(System.nanoTime() - startNanos);
     }
-    checkAllTrue(awaitReplies(resumptions), timeout);
-    return new Result(timeMillis, positions, duration);
+    Set<String> committedIds = new HashSet<>();
+    awaitReplies(resumptions).values().forEach(reply -> committedIds.addAll(reply.committedIds()));
+    return new Result(timeMillis, positions, preparedIds, committedIds, duration);
   }
 
-  private static void checkAllTrue(Map<Integer, Boolean> replies, Duration timeout)
-      throws IOException {
-    List<Integer> shardIds =
-        replies.keySet().stream().filter(id -> !Boolean.TRUE.equals(replies.get(id))).toList();
-    if (!shardIds.isEmpty()) {
-      throw new IOException(
-          "the shards %s did not pause their commits within %d ms, or did not replicate"
-              .formatted(shardIds, timeout.toMillis()));
-    }
+  private Map<Integer, Mark> markGroup(PauseGroup group, Duration baseTimeout) throws IOException {
+    Duration timeout =
+        Collections.min(List.of(baseTimeout.multipliedBy(group.timeoutFactor()), MAX_TIMEOUT));
+    return awaitReplies(
+        callShards(
+            group.shardIds(),
+            PointMethods.MARK_POINT,
+            shardId -> new PointMethods.MarkRequest(shardId, pauseId, timeout.toMillis()),
+            timeout));
   }
 
-  private <Q, R> Map<Integer, CompletableFuture<R>> callAll(
-      RpcMethod<Q, R> method, IntFunction<Q> requests, Duration timeout) {
+  private <Q, R> Map<Integer, CompletableFuture<R>> callShards(
+      Collection<Integer> shardIds,
+      RpcMethod<Q, R> method,
+      IntFunction<Q> requests,
+      Duration timeout) {
     Map<Integer, CompletableFuture<R>> calls = new TreeMap<>();
-    primaries.forEach(
-        (shardId, nodeName) ->
-            calls.put(shardId, rpc.callAsync(nodeName, method, requests.apply(shardId), timeout)));
+    for (int shardId : shardIds) {
+      String nodeName = Objects.requireNonNull(primaries.get(shardId));
+      calls.put(shardId, rpc.callAsync(nodeName, method, requests.apply(shardId), timeout));
+    }
     return calls;
   }
 

@@ -1,5 +1,8 @@
 package dev.lockstep.metadata;
 
+import dev.lockstep.client.DdlTransactionId;
+import java.util.HashSet;
+import java.util.Set;
 import dev.lockstep.client.repository.Repository;
 import dev.lockstep.client.repository.RepositoryJobs;
 import dev.lockstep.client.repository.RepositoryMethods;
@@ -42,7 +45,6 @@ final class RepositoryDriver {
   /** Half a percent of the interval, so that one shard's stall does not reach the others' p99. */
   private static final Duration MIN_PAUSE_TIMEOUT = Duration.ofMillis(50);
 
-  private static final Duration MAX_PAUSE_TIMEOUT = Duration.ofMillis(400);
   private static final int MAX_RECENT_POINTS = 100;
 
   /** Longer than an archiver needs to notice a new backup. */
@@ -111,7 +113,7 @@ final class RepositoryDriver {
       if (obstacle.isEmpty()
           && states.values().stream().filter(ArchiveState::continuesArchive).count()
               == shards.size()) {
-        retriesEarly = pauseTimeout.compareTo(MAX_PAUSE_TIMEOUT) < 0;
+        retriesEarly = pauseTimeout.compareTo(CommitPause.MAX_TIMEOUT) < 0;
         recordPoint(repository, metadata, shards);
         retriesEarly = false;
       }
@@ -183,8 +185,8 @@ final class RepositoryDriver {
     Duration timeout = pauseTimeout;
     // These values apply if the pause fails.
     pauseDuration = timeout;
-    pauseTimeout = Collections.min(List.of(timeout.multipliedBy(2), MAX_PAUSE_TIMEOUT));
-    CommitPause.Result pause = new CommitPause(rpc, primaries).markPositions(location, timeout);
+    pauseTimeout = Collections.min(List.of(timeout.multipliedBy(2), CommitPause.MAX_TIMEOUT));
+    CommitPause.Result pause = new CommitPause(rpc, primaries).markPositions(timeout);
     pauseTimeout = MIN_PAUSE_TIMEOUT;
     pauseDuration = pause.duration();
     MetadataSnapshot after = currentMetadata.get();
@@ -197,7 +199,13 @@ final class RepositoryDriver {
       storedMetadataId = repository.writeMetadata(pause.timeMillis(), durable);
       storedMetadata = durable;
     }
-    RestorePoint point = new RestorePoint(pause.timeMillis(), storedMetadataId, pause.positions());
+    Set<String> committedIds = new HashSet<>(pause.committedIds());
+    for (String globalId : pause.preparedIds()) {
+      DdlTransactionId.parse(globalId)
+          .filter(id -> RestorePointRules.isDdlCommitted(after, id.isChange(), id.decisionId()))
+          .ifPresent(_ -> committedIds.add(globalId));
+    }
+    RestorePoint point = new RestorePoint(pause.timeMillis(), storedMetadataId, pause.positions(), committedIds);
     repository.writePoint(point);
     recentPoints.addLast(point);
     if (recentPoints.size() > MAX_RECENT_POINTS) {

@@ -1,5 +1,8 @@
 package dev.lockstep.cli.backup;
 
+import dev.lockstep.cluster.backup.PartitionRestorer;
+import picocli.CommandLine.ArgGroup;
+import java.sql.SQLException;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cli.option.JsonOption;
 import dev.lockstep.client.repository.Repository;
@@ -23,9 +26,30 @@ import picocli.CommandLine.Parameters;
 /** The {@code restore} command. */
 @Command(
     name = "restore",
-    description = "Restores an empty, running cluster from a repository or a logical backup.")
+    description = "Restores an empty, running cluster from a repository or a logical backup, or one partition into a new table.")
 public final class RestoreCommand implements Callable<Integer> {
   private record PointReport(String time, int shardCount) {}
+
+  private record PartitionReport(String time, String partition, String table, long rowCount) {}
+
+  static final class PartitionOptions {
+    @Option(
+        names = "--partition",
+        paramLabel = "NAME",
+        required = true,
+        description = "Restores only the rows of this partition, beside a cluster's other data.")
+    String partitionName = "";
+
+    @Option(
+        names = "--into",
+        paramLabel = "TABLE",
+        required = true,
+        description = "The new, unpartitioned table for these rows.")
+    String tableName = "";
+  }
+
+  @ArgGroup(exclusive = false)
+  @Nullable PartitionOptions partition;
 
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin JsonOption output = new JsonOption();
@@ -50,9 +74,12 @@ public final class RestoreCommand implements Callable<Integer> {
   boolean dryRun;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, SQLException, InterruptedException {
     String repositoryLocation = Repository.normalizeLocation(location);
-    if (requestedTime != null || Repository.isRepository(repositoryLocation)) {
+    if (partition != null) {
+      restorePartition(repositoryLocation, partition);
+      return 0;
+    } else if (requestedTime != null || Repository.isRepository(repositoryLocation)) {
       restorePoint(repositoryLocation);
       return 0;
     }
@@ -74,9 +101,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void restorePoint(String repositoryLocation) throws IOException, InterruptedException {
     Repository repository = Repository.open(repositoryLocation);
-    RestorePoint point =
-        new RestorePoints(repository)
-            .selectPoint(requestedTime == null ? null : requestedTime.toInstant());
+    RestorePoint point = selectPoint(repository);
     Instant time = Instant.ofEpochMilli(point.timeMillis());
     if (dryRun) {
       repository.verifyChecksums(point);
@@ -100,5 +125,34 @@ public final class RestoreCommand implements Callable<Integer> {
             System.out.printf(
                 "%s the state of %s on %d shards.%n",
                 dryRun ? "Verified" : "Restored", report.time(), report.shardCount()));
+  }
+
+  private RestorePoint selectPoint(Repository repository) throws IOException {
+    return new RestorePoints(repository)
+        .selectPoint(requestedTime == null ? null : requestedTime.toInstant());
+  }
+
+  private void restorePartition(String repositoryLocation, PartitionOptions options)
+      throws IOException, SQLException, InterruptedException {
+    if (dryRun) {
+      throw new IllegalArgumentException("--dry-run verifies a whole point; omit --partition");
+    }
+    RestorePoint point = selectPoint(Repository.open(repositoryLocation));
+    long rowCount;
+    try (ClusterConnection connection = cluster.openConnection()) {
+      rowCount =
+          new PartitionRestorer(connection, repositoryLocation, point, options.partitionName)
+              .restoreInto(options.tableName, System.err::println);
+    }
+    output.printReport(
+        new PartitionReport(
+            Instant.ofEpochMilli(point.timeMillis()).toString(),
+            options.partitionName,
+            options.tableName,
+            rowCount),
+        report ->
+            System.out.printf(
+                "Restored the %,d rows that %s had at %s into %s.%n",
+                report.rowCount(), report.partition(), report.time(), report.table()));
   }
 }

@@ -11,6 +11,8 @@ import java.util.List;
 
 /** One run of pg_basebackup, which yields a tar archive without WAL. Not thread-safe. */
 public final class BaseBackupStream implements AutoCloseable {
+  public static final String APPLICATION_NAME = "lockstep_base_backup";
+
   private static final String LOG_FILE = "base-backup.log";
 
   /** The first member of the archive is backup_label: one block of header and one of content. */
@@ -30,7 +32,7 @@ public final class BaseBackupStream implements AutoCloseable {
                 List.of(
                     "--pgdata=-",
                     "--format=tar",
-                    "--dbname=" + connectionInfo,
+                    "--dbname=" + connectionInfo + " application_name=" + APPLICATION_NAME,
                     "--wal-method=none",
                     "--checkpoint=fast",
                     "--no-manifest",
@@ -46,13 +48,14 @@ public final class BaseBackupStream implements AutoCloseable {
    *
    * @throws IOException also if PostgreSQL finds a page with a wrong checksum
    */
-  public long copyArchive(OutputStream output) throws IOException, InterruptedException {
+  public long copyArchive(OutputStream output, TransferListener listener) throws IOException, InterruptedException {
     InputStream archive = process.getInputStream();
     byte[] label = archive.readNBytes(LABEL_BYTES);
     output.write(label);
     byte[] buffer = new byte[BUFFER_BYTES];
     for (int count; (count = archive.readNBytes(buffer, 0, buffer.length)) > 0; ) {
       output.write(buffer, 0, count);
+      listener.recordBytes(count);
     }
     if (process.waitFor() != 0) {
       throw new IOException(

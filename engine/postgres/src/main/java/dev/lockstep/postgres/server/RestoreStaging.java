@@ -1,5 +1,9 @@
 package dev.lockstep.postgres.server;
 
+import static java.util.Objects.requireNonNull;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.UUID;
 import static dev.lockstep.postgres.server.PostgresServer.DATA;
 
 import dev.lockstep.core.model.WalPosition;
@@ -17,27 +21,58 @@ import java.util.TreeMap;
 import org.postgresql.replication.LogSequenceNumber;
 
 /**
- * Assembles a base backup and its WAL in {@code restore/}, beside the data of a running server. The
- * result equals a stopped standby whose WAL ends at the restore point, so that an ordinary election
- * and promotion finish the recovery. Not thread-safe.
+ * Assembles a base backup and its WAL in a directory beside the data of a running server. For a
+ * restore, the result equals a stopped standby whose WAL ends at the restore point, so that an
+ * ordinary election and promotion finish the recovery. Not thread-safe.
  */
 public final class RestoreStaging {
-  private static final String STAGING = "restore";
+  private static final String RESTORE = "restore";
+  private static final String EXPORT_PREFIX = "export-";
   private static final String TAR_LOG = "tar.log";
   private static final int BUFFER_BYTES = 256 << 10;
 
-  private final ServerDirectory parent;
   private final DataRebuilder rebuilder;
+  private final ServerDirectory parent;
+  private final String name;
 
   RestoreStaging(ServerDirectory parent, DataRebuilder rebuilder) {
-    this.parent = parent;
-    this.rebuilder = rebuilder;
+    this(parent, rebuilder, RESTORE);
   }
 
-  /** Replaces any staged data with the tar archive of a base backup. */
-  public void extractBackup(InputStream archive) throws IOException, InterruptedException {
-    discardData();
-    ServerDirectory staging = parent.openSubdirectory(STAGING);
+  private RestoreStaging(ServerDirectory parent, DataRebuilder rebuilder, String name) {
+    this.rebuilder = rebuilder;
+    this.parent = parent;
+    this.name = name;
+  }
+
+  /** Stops and deletes what an earlier process has left unfinished beside this staging. */
+  public void discardInterruptedWork() throws IOException {
+    for (String sibling : requireNonNull(parent.resolvePath("").toFile().list())) {
+      if (sibling.startsWith(EXPORT_PREFIX)) {
+        new RestoreStaging(parent, rebuilder, sibling).discardData();
+      }
+    }
+    stopServer();
+  }
+
+  /** Returns another staging, whose data is never installed. */
+  public RestoreStaging getExportStaging(UUID exportId) {
+    return new RestoreStaging(parent, rebuilder, EXPORT_PREFIX + exportId);
+  }
+
+  /** The data has the source's passwords, so only a certificate logs in. */
+  private PostgresServer openServer(int port) throws IOException {
+    return new PostgresServer(parent.selectInstallation(), parent.resolvePath(name), port, _ -> "none");
+  }
+
+  public long measureFreeBytes() {
+    return parent.resolvePath("").toFile().getUsableSpace();
+  }
+
+  /** Extracts the tar archive of a base backup. {@link #discardData} must precede. */
+  public void extractBackup(InputStream archive, TransferListener listener)
+      throws IOException, InterruptedException {
+    ServerDirectory staging = parent.openSubdirectory(name);
     var _ = staging.openSubdirectory(DATA);
     Path logFile = staging.resolvePath(TAR_LOG);
     Process tar =
@@ -53,6 +88,7 @@ public final class RestoreStaging {
       byte[] buffer = new byte[BUFFER_BYTES];
       for (int count; (count = archive.readNBytes(buffer, 0, buffer.length)) > 0; ) {
         input.write(buffer, 0, count);
+        listener.recordBytes(count);
       }
     } catch (IOException failure) {
       tar.destroyForcibly().waitFor();
@@ -65,35 +101,9 @@ public final class RestoreStaging {
     }
   }
 
-  /** Stores the WAL from {@code startLsn} to {@code endLsn}, which lie in one segment. */
-  public void writeWal(Timeline timeline, long startLsn, long endLsn, InputStream wal)
-      throws IOException {
-    ServerDirectory staging = parent.openSubdirectory(STAGING);
-    String name =
-        WalDirectory.formatSegmentName(
-            timeline.getSegmentTerm(startLsn), startLsn, timeline.segmentBytes());
-    Path segment =
-        Files.exists(staging.resolvePath(name))
-            ? staging.resolvePath(name)
-            : staging.createFile(name);
-    try (RandomAccessFile output = new RandomAccessFile(segment.toFile(), "rw")) {
-      output.setLength(timeline.segmentBytes());
-      output.seek(startLsn % timeline.segmentBytes());
-      byte[] buffer = new byte[BUFFER_BYTES];
-      for (long lsn = startLsn; lsn < endLsn; ) {
-        int count = wal.read(buffer, 0, (int) Math.min(buffer.length, endLsn - lsn));
-        if (count < 0) {
-          throw new EOFException("the WAL ends at " + new WalPosition(timeline.term(), lsn));
-        }
-        output.write(buffer, 0, count);
-        lsn += count;
-      }
-    }
-  }
-
-  /** Checks that the WAL of {@code timeline} ends at {@code endLsn}, and makes the data durable. */
-  public void completeStaging(String restoreId, Timeline timeline, long endLsn) throws IOException {
-    ServerDirectory staging = parent.openSubdirectory(STAGING);
+  /** Follows {@link #extractBackup}. The private server listens on a free loopback port. */
+  public StagedReplay openReplay(Timeline timeline) throws IOException {
+    ServerDirectory staging = parent.openSubdirectory(name);
     String dataVersion = Files.readString(staging.resolvePath(DATA + "/PG_VERSION")).strip();
     String localVersion = staging.runProgram("postgres", List.of("--version"), "");
     if (!localVersion.startsWith("postgres (PostgreSQL) " + dataVersion)) {
@@ -102,7 +112,20 @@ public final class RestoreStaging {
               .formatted(dataVersion, localVersion));
     }
     writeHistoryFiles(staging, timeline);
-    WalPosition expected = new WalPosition(timeline.term(), endLsn);
+    int port;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+    return new StagedReplay(
+        staging, openServer(port), timeline);
+  }
+
+  /** Stops {@code replay}, checks that the WAL ends at {@code expected}, and flushes the data. */
+  public void completeStaging(String restoreId, StagedReplay replay, WalPosition expected)
+      throws IOException {
+    replay.close();
+    replay.publishSegment();
+    ServerDirectory staging = parent.openSubdirectory(name);
     WalPosition actual = new WalDirectory(staging).scanEndPosition();
     if (!actual.equals(expected)) {
       throw new IOException(
@@ -136,21 +159,28 @@ public final class RestoreStaging {
 
   /** Returns whether {@link #completeStaging} has succeeded, and {@link #installData} has not. */
   public boolean isStaged(String restoreId) {
-    return Files.exists(parent.resolvePath(STAGING).resolve(formatMarkerName(restoreId)));
+    return Files.exists(parent.resolvePath(name).resolve(formatMarkerName(restoreId)));
   }
 
   /** Replaces the data of the stopped server. It can be repeated after a crash. */
   public void installData() throws IOException {
-    if (Files.exists(parent.resolvePath(STAGING + "/" + DATA))) {
+    if (Files.exists(parent.resolvePath(name + "/" + DATA))) {
       parent.deleteRecursively(DataRebuilder.CLONED);
-      parent.renamePath(STAGING + "/" + DATA, DataRebuilder.CLONED);
+      parent.renamePath(name + "/" + DATA, DataRebuilder.CLONED);
     }
     rebuilder.installClone();
     discardData();
   }
 
   public void discardData() throws IOException {
-    parent.deleteRecursively(STAGING);
+    stopServer();
+    parent.deleteRecursively(name);
+  }
+
+  private void stopServer() throws IOException {
+    if (Files.exists(parent.resolvePath(name + "/" + DATA + "/postmaster.pid"))) {
+      openServer(0).stopImmediately();
+    }
   }
 
   private static String formatMarkerName(String restoreId) {

@@ -313,7 +313,7 @@ public final class WalDirectory {
     return Long.parseLong(fileName, 0, 8, 16);
   }
 
-  private static long parseStartLsn(String segmentName, long segmentBytes) {
+  static long parseStartLsn(String segmentName, long segmentBytes) {
     return (Long.parseLong(segmentName, 8, 16, 16) << 32)
         + Long.parseLong(segmentName, 16, 24, 16) * segmentBytes;
   }

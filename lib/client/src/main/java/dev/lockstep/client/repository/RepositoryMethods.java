@@ -1,5 +1,6 @@
 package dev.lockstep.client.repository;
 
+import java.util.UUID;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.rpc.RpcMethod;
@@ -31,10 +32,6 @@ public final class RepositoryMethods {
   public static final RpcMethod<RetainRequest, Boolean> RETAIN_WAL =
       new RpcMethod<>("RetainWal", RetainRequest.class, Boolean.class, RECORDER);
 
-  /** Writes a restore point record on a primary, and returns its end. */
-  public static final RpcMethod<ShardRequest, WalPosition> MARK_POINT =
-      new RpcMethod<>("MarkRestorePoint", ShardRequest.class, WalPosition.class, RECORDER);
-
   /** Starts a base backup of a replica, or polls it. */
   public static final RpcMethod<BackupRequest, JobState> TAKE_BACKUP =
       new RpcMethod<>("TakeBaseBackup", BackupRequest.class, JobState.class, RECORDER);
@@ -46,6 +43,14 @@ public final class RepositoryMethods {
   /** Ends the staging on the replica of a shard, and deletes its data. */
   public static final RpcMethod<Integer, Boolean> DISCARD_RESTORE =
       new RpcMethod<>("DiscardRestore", Integer.class, Boolean.class, Set.of());
+
+  /** Returns what a shard node has for {@link #EXPORT_PARTITION}. */
+  public static final RpcMethod<String, Capacity> GET_CAPACITY =
+      new RpcMethod<>("GetRestoreCapacity", String.class, Capacity.class, Set.of());
+
+  /** Takes one step of reading a partition from a repository. Never repeat a call. */
+  public static final RpcMethod<ExportRequest, ExportState> EXPORT_PARTITION =
+      new RpcMethod<>("ExportPartition", ExportRequest.class, ExportState.class, Set.of());
 
   private RepositoryMethods() {}
 
@@ -76,4 +81,39 @@ public final class RepositoryMethods {
 
   /** {@code failure} is null while the job runs, and after its success. */
   public record JobState(boolean finished, @Nullable String failure) {}
+
+  /** {@code writesPerSecond} is the sum over the node's primaries. */
+  public record Capacity(long freeBytes, double writesPerSecond) {}
+
+  /**
+   * A leaf partition at a restore point.
+   *
+   * @param shardId its owner at the point
+   * @param committedIds the prepared transactions to commit
+   */
+  public record ExportedPartition(
+      String location,
+      int shardId,
+      WalPosition position,
+      Set<String> committedIds,
+      String namespace,
+      long partitionId,
+      List<String> columns) {}
+
+  /** WAIT repeats until the export is ready, and READ until it has a total row count. */
+  public enum ExportStep {
+    START,
+    WAIT,
+    READ,
+    CANCEL
+  }
+
+  public record ExportRequest(UUID exportId, ExportStep step, ExportedPartition partition) {}
+
+  /**
+   * @param base64Rows the next whole rows in the text format of COPY; can be empty
+   * @param totalRowCount null before the last rows
+   */
+  public record ExportState(
+      boolean ready, String base64Rows, @Nullable Long totalRowCount, @Nullable String failure) {}
 }

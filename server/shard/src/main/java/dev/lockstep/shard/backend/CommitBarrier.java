@@ -16,11 +16,15 @@ public final class CommitBarrier {
   private long deadlineNanos;
   private volatile boolean refusesTransactions;
   private boolean refusesCommits;
+  private @Nullable String retentionId;
+  private long retentionDeadlineNanos;
 
   /** Waits for the end of a pause. The caller then commits and calls {@link #exitCommit}. */
   synchronized void enterCommit() throws InterruptedIOException {
     try {
-      awaitResumption();
+      while (isPaused()) {
+        awaitNotification();
+      }
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while commits were paused");
@@ -37,11 +41,32 @@ public final class CommitBarrier {
     }
   }
 
-  /** Waits for the end of a pause, without delaying the start of the next one. */
+  /** Waits for the end of a pause and of {@link #retainDecisions}, without delaying the next. */
   public synchronized void awaitResumption() throws InterruptedException {
-    while (isPaused()) {
-      awaitNotification();
+    while (isPaused() || retainsDecisions()) {
+      TimeUnit.NANOSECONDS.timedWait(
+          this, (isPaused() ? deadlineNanos : retentionDeadlineNanos) - System.nanoTime());
     }
+  }
+
+  /** Delays the deletion of transaction decisions for at most {@code timeout}, but no commit. */
+  public synchronized void retainDecisions(String id, Duration timeout) {
+    retentionId = id;
+    retentionDeadlineNanos = System.nanoTime() + timeout.toNanos();
+  }
+
+  /** Ends the retention {@code id}, and returns whether it has lasted until now. */
+  public synchronized boolean releaseDecisions(String id) {
+    if (!id.equals(retentionId) || !retainsDecisions()) {
+      return false;
+    }
+    retentionId = null;
+    notifyAll();
+    return true;
+  }
+
+  private boolean retainsDecisions() {
+    return retentionId != null && retentionDeadlineNanos - System.nanoTime() > 0;
   }
 
   /** The first step of a planned stop, which is final. */

@@ -1,5 +1,8 @@
 package dev.lockstep.shard.repository;
 
+import dev.lockstep.postgres.server.StagedReplay;
+import dev.lockstep.postgres.server.TransferListener;
+import dev.lockstep.client.repository.PointMethods;
 import dev.lockstep.client.repository.Repository;
 import dev.lockstep.client.repository.RepositoryMethods.ArchiveState;
 import dev.lockstep.client.repository.RepositoryMethods.BackupRequest;
@@ -32,29 +35,28 @@ final class ReplicaArchive {
   private final int shardId;
   private final ShardReplica replica;
   private final PostgresServer server;
+  private final ShardHost host;
   private final JobSlot backups;
   private final JobSlot restores;
-
-  /** Stays connected, because a login would lengthen the pause of a restore point. */
+  private final PointMarker marker;
   private final AdminSession session;
 
   private @Nullable WalArchiver archiver;
 
-  ReplicaArchive(NodeContext context, int shardId, ShardReplica replica) {
+  ReplicaArchive(NodeContext context, int shardId, ShardReplica replica, ShardHost host) {
+    this.host = host;
     this.context = context;
     this.shardId = shardId;
     this.replica = replica;
     this.server = replica.getServer();
     this.backups = new JobSlot("base-backup-" + shardId);
     this.restores = new JobSlot("restore-" + shardId);
+    this.marker = new PointMarker(shardId, server);
     this.session = new AdminSession(server, WalArchiver.QUERY_TIMEOUT);
   }
 
-  synchronized ArchiveState getArchiveState(String location) throws SQLException {
-    WalArchiver current = getArchiver(location);
-    // Prepares the session for markPoint.
-    session.execute("SELECT");
-    return current.getState();
+  synchronized ArchiveState getArchiveState(String location) {
+    return getArchiver(location).getState();
   }
 
   synchronized void startArchiving(String location) {
@@ -67,12 +69,19 @@ final class ReplicaArchive {
     }
   }
 
-  synchronized WalPosition markPoint() throws SQLException {
-    long term = getPrimaryTerm();
-    return new WalPosition(
-        term,
-        session.queryOne(
-            "SELECT pg_create_restore_point('lockstep') - '0/0'", row -> row.getLong(1)));
+  /** Returns the shard's write rate. */
+  double preparePoint(PointMethods.PrepareRequest request) throws SQLException {
+    marker.preparePoint(request.pauseId(), host.getAdmission(shardId));
+    return host.dataServer().getWriteRate(shardId);
+  }
+
+  PointMethods.Mark markPoint(PointMethods.MarkRequest request)
+      throws SQLException, InterruptedException {
+    return marker.markPoint(request, host.getAdmission(shardId), getPrimaryTerm());
+  }
+
+  PointMethods.Outcomes finishPoint(PointMethods.FinishRequest request) throws SQLException {
+    return marker.finishPoint(request, host.getAdmission(shardId));
   }
 
   JobState pollBackup(BackupRequest request) throws InterruptedException {
@@ -125,8 +134,17 @@ final class ReplicaArchive {
         BaseBackupStream stream = server.openBaseBackup()) {
       String startTimeQuery = "SELECT pg_postmaster_start_time()::text";
       String serverStartTime = backupSession.queryOne(startTimeQuery, row -> row.getString(1));
+      BulkPacer pacer = host.createPacer(shardId);
+      AtomicLong dataByteCount = new AtomicLong();
+      TransferListener listener =
+          count -> {
+            if (dataByteCount.getAndAdd(count) == 0) {
+              isolateSender(backupSession);
+            }
+            pacer.awaitAdmission(count);
+          };
       long byteCount =
-          archive.writeBackupData(backupId, output -> startLsn.set(stream.copyArchive(output)));
+          archive.writeBackupData(backupId, output -> startLsn.set(stream.copyArchive(output, listener)));
       long endLsn =
           backupSession.queryOne(
               """
@@ -145,30 +163,37 @@ final class ReplicaArchive {
               context.node().name(),
               System.currentTimeMillis(),
               new WalRange(term, startLsn.get(), endLsn),
-              byteCount));
+              byteCount, dataByteCount.get()));
     } catch (IOException | SQLException failure) {
       archive.deleteBackup(backupId);
       throw failure;
     }
   }
 
-  private void stageRestore(StageRequest request) throws IOException, InterruptedException {
-    WalPosition position = request.position();
-    ShardArchive archive = Repository.open(request.location()).getShard(shardId);
-    BaseBackup backup = archive.selectBackup(position);
-    WalCoverage coverage = archive.readCoverage(position.term(), backup.wal().startLsn());
-    RestoreStaging staging = server.getRestoreStaging();
-    try (InputStream data = archive.openBackupData(backup.backupId())) {
-      staging.extractBackup(data);
-    }
-    for (WalRange chunk : coverage.listChunks(coverage.getReplayStartLsn(backup), position.lsn())) {
-      try (InputStream wal = archive.openChunk(chunk)) {
-        long endLsn = Math.min(coverage.getUsableEndLsn(chunk), position.lsn());
-        staging.writeWal(coverage.getTimeline(), chunk.startLsn(), endLsn, wal);
-        // The checksum follows the last byte.
-        wal.transferTo(OutputStream.nullOutputStream());
+  /** The other processes of a backup wait for the one that reads the files. */
+  private void isolateSender(AdminSession backupSession) throws IOException {
+    try {
+      int pid =
+          backupSession.queryOne(
+              "SELECT coalesce(max(pid), 0) FROM pg_stat_activity WHERE application_name = ?",
+              row -> row.getInt(1),
+              BaseBackupStream.APPLICATION_NAME);
+      if (pid != 0) {
+        host.isolation().getBackendIsolation(shardId).addBackend(pid);
       }
+    } catch (SQLException failure) {
+      throw new IOException(failure.getMessage(), failure);
     }
-    staging.completeStaging(request.restoreId(), coverage.getTimeline(), position.lsn());
+  }
+
+  private void stageRestore(StageRequest request) throws IOException, InterruptedException {
+    RestoreStaging staging = server.getRestoreStaging();
+    ShardStager stager =
+        new ShardStager(
+            Repository.open(request.location()).getShard(shardId), request.position(), staging);
+    try (StagedReplay replay = stager.extractBackup(_ -> {})) {
+      stager.writeWal(replay, _ -> {});
+      staging.completeStaging(request.restoreId(), replay, request.position());
+    }
   }
 }

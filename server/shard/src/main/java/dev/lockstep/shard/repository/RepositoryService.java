@@ -1,5 +1,10 @@
 package dev.lockstep.shard.repository;
 
+import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import dev.lockstep.postgres.server.PostgresServer;
+import dev.lockstep.client.repository.PointMethods;
+import java.util.Collections;
 import dev.lockstep.client.repository.Repository;
 import dev.lockstep.client.repository.RepositoryMethods;
 import dev.lockstep.rpc.NodeContext;
@@ -15,15 +20,21 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class RepositoryService {
   private final NodeContext context;
   private final HostedReplicas replicas;
+  private final ShardHost host;
   private final Map<Integer, ReplicaArchive> archives = new ConcurrentHashMap<>();
 
-  private RepositoryService(NodeContext context, HostedReplicas replicas) {
+  private RepositoryService(NodeContext context, HostedReplicas replicas, ShardHost host) {
     this.context = context;
     this.replicas = replicas;
+    this.host = host;
   }
 
-  public static void registerMethods(NodeContext context, HostedReplicas replicas) {
-    RepositoryService service = new RepositoryService(context, replicas);
+  public static void registerMethods(NodeContext context, HostedReplicas replicas, ShardHost host) throws IOException {
+    RepositoryService service = new RepositoryService(context, replicas, host);
+    for (PostgresServer postgres : replicas.getServers().values()) {
+      postgres.getRestoreStaging().discardInterruptedWork();
+    }
+    service.registerExports();
     RpcServer server = context.rpcServer();
     Repository.registerAccessCheck(context);
     server.register(
@@ -42,7 +53,13 @@ public final class RepositoryService {
           return true;
         });
     server.register(
-        RepositoryMethods.MARK_POINT, request -> service.getArchive(request.shardId()).markPoint());
+        PointMethods.PREPARE_POINT,
+        request -> service.getArchive(request.shardId()).preparePoint(request));
+    server.register(
+        PointMethods.MARK_POINT, request -> service.getArchive(request.shardId()).markPoint(request));
+    server.register(
+        PointMethods.FINISH_POINT,
+        request -> service.getArchive(request.shardId()).finishPoint(request));
     server.register(
         RepositoryMethods.TAKE_BACKUP,
         request -> service.getArchive(request.shardId()).pollBackup(request));
@@ -57,8 +74,28 @@ public final class RepositoryService {
         });
   }
 
+  private void registerExports() {
+    Map<Integer, PostgresServer> servers = replicas.getServers();
+    if (servers.isEmpty()) {
+      return;
+    }
+    int firstShardId = Collections.min(servers.keySet());
+    PostgresServer first = requireNonNull(servers.get(firstShardId));
+    PartitionExports exports =
+        new PartitionExports(first, context.credentials(), () -> host.createPacer(firstShardId));
+    context.rpcServer().register(RepositoryMethods.EXPORT_PARTITION, exports::handleRequest);
+    context
+        .rpcServer()
+        .register(
+            RepositoryMethods.GET_CAPACITY,
+            _ ->
+                new RepositoryMethods.Capacity(
+                    first.getFreeDiskBytes(),
+                    servers.keySet().stream().mapToDouble(host.dataServer()::getWriteRate).sum()));
+  }
+
   private ReplicaArchive getArchive(int shardId) {
     return archives.computeIfAbsent(
-        shardId, _ -> new ReplicaArchive(context, shardId, replicas.getReplica(shardId)));
+        shardId, _ -> new ReplicaArchive(context, shardId, replicas.getReplica(shardId), host));
   }
 }

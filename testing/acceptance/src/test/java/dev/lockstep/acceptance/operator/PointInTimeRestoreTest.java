@@ -1,5 +1,9 @@
 package dev.lockstep.acceptance.operator;
 
+import dev.lockstep.common.Parallel;
+import java.util.concurrent.Semaphore;
+import java.io.IOException;
+import java.util.ArrayList;
 import static dev.lockstep.acceptance.operator.OperatorFixture.POLLING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,12 +37,19 @@ import org.junit.jupiter.api.io.TempDir;
 /** Records clients through faults and changes, and compares restored clusters with that record. */
 @Tag("slow")
 class PointInTimeRestoreTest {
+  private static final int POINT_COUNT = 10;
+  private static final int CONCURRENT_RESTORE_COUNT = 2;
+  private static final String QUERY_OWNERS =
+      "SELECT shard_id FROM lockstep.partitions WHERE table_name = 'transfers' ORDER BY partition_name";
+
   @TempDir static Path directory;
   private static Path repository;
   private static TransferRecorder recorder;
   private static Instant firstTime;
   private static Instant timeDuringChange;
+  private static Instant timeDuringMoves;
   private static Instant timeBeforeDelete;
+  private static List<String> finalOwners;
 
   @BeforeAll
   static void recordHistory() throws Exception {
@@ -55,8 +66,15 @@ class PointInTimeRestoreTest {
       assertThat(source.runCli(2, "repository", "backup").stderr()).contains("has no repository");
       try (TransferRecorder clients = new TransferRecorder(source.cluster())) {
         recorder = clients;
-        source.runCli(0, "repository", "init", repository.toString());
-        firstTime = waitForPoint(repository);
+        clients.waitForWrites();
+        try (UnresolvedTransactions unresolved = new UnresolvedTransactions(source.cluster())) {
+          source.runCli(0, "repository", "init", repository.toString());
+          firstTime = waitForPoint(repository);
+          assertThat(unresolved.listPreparedIds())
+              .contains(
+                  UnresolvedTransactions.formatGlobalId("decided"),
+                  UnresolvedTransactions.formatGlobalId("undecided"));
+        }
         failOver(source);
         source.submitCopy("widen", "ALTER TABLE transfers ALTER amount TYPE bigint", "--postpone");
         timeDuringChange = waitForPoint(repository);
@@ -72,10 +90,24 @@ class PointInTimeRestoreTest {
 
         source.runCli(
             0, "cluster", "add-shards", "--count=1", "--base-port=" + ports.getBasePort());
-        source.runCli(0, "move", "transfers_1", "--to=2", "--id=move", "--detach", "--postpone");
+        source.runCli(0, "move", "transfers_1", "--to=2");
+        List<String> owners = queryGateway(source, QUERY_OWNERS);
         waitForPoint(repository);
-        source.runCli(0, "cutover", "move");
-        source.runCli(0, "wait", "move");
+        source.submitCopy(
+            "relocate", "ALTER TABLE transfers ADD memo text", "--relocate=always", "--postpone");
+        timeDuringMoves = waitForPoint(repository);
+        source.runCli(0, "cutover", "relocate");
+        source.runCli(0, "wait", "relocate");
+        finalOwners = queryGateway(source, QUERY_OWNERS);
+        assertThat(finalOwners).isNotEqualTo(owners);
+        while (listPoints(waitForPoint(repository)).size() < POINT_COUNT - 1) {
+          clients.waitForWrites();
+        }
+        // With this much WAL, a restore replays while it downloads.
+        executeSql(
+            source,
+            "CREATE TABLE ballast AS SELECT repeat('x', 1500) FROM generate_series(1, 80000)",
+            "DROP TABLE ballast");
         timeBeforeDelete = waitForPoint(repository);
       }
       executeSql(source, "DELETE FROM transfers");
@@ -97,8 +129,6 @@ class PointInTimeRestoreTest {
           .contains("requires a new cluster");
       assertThat(target.runCli(2, "repository", "init", repository.toString()).stderr())
           .contains("belongs to cluster");
-
-      checkRetentionInS3(target);
     }
   }
 
@@ -121,8 +151,8 @@ class PointInTimeRestoreTest {
       assertThat(target.readStatus("widen").state()).isEqualTo(ChangeState.COMMITTED);
       assertThat(queryGateway(target, "SELECT DISTINCT pg_typeof(amount)::text FROM transfers"))
           .containsExactly("bigint");
-      assertThat(queryGateway(target, "SELECT shard_id FROM lockstep.partitions ORDER BY 1"))
-          .containsExactly("0", "2");
+      assertThat(queryGateway(target, QUERY_OWNERS)).isEqualTo(finalOwners);
+      checkPartitionRestores(target);
       target.cluster().getNode(readPlacement(target, 2).primary()).kill();
       executeSql(
           target, "CREATE TABLE transfers_2 PARTITION OF transfers FOR VALUES FROM (2) TO (3)");
@@ -130,19 +160,32 @@ class PointInTimeRestoreTest {
     }
   }
 
-  /** It starts a cluster for each point, so it runs only with -DrestoreEveryPoint=true. */
+  /** Two of the ten points have tests of their own. */
   @Test
-  @EnabledIfSystemProperty(named = "restoreEveryPoint", matches = "true")
-  void everyPointEqualsTheRecord() throws Exception {
-    RestorePoints points = new RestorePoints(Repository.open(repository.toString()));
-    for (Instant time = timeBeforeDelete; !time.isBefore(firstTime); ) {
-      RestorePoint point = points.selectPoint(time);
-      time = Instant.ofEpochMilli(point.timeMillis());
-      try (OperatorFixture target = startCluster(point.positions().size(), 1, 1)) {
-        restoreAndCompare(target, time);
+  void tenPointsEqualTheRecord() throws Exception {
+    List<RestorePoint> points = new ArrayList<>(listPoints(timeBeforeDelete));
+    points.removeIf(point -> List.of(timeDuringChange, timeBeforeDelete).contains(getTime(point)));
+    // A slow run has recorded more points.
+    for (int index = points.size() - 1; points.size() > POINT_COUNT - 2; index--) {
+      if (!List.of(firstTime, timeDuringMoves).contains(getTime(points.get(index)))) {
+        points.remove(index);
       }
-      time = time.minusMillis(1);
     }
+    assertThat(points).hasSize(POINT_COUNT - 2);
+    Semaphore permits = new Semaphore(CONCURRENT_RESTORE_COUNT);
+    Parallel.forEach(
+        points,
+        point -> {
+          permits.acquire();
+          try (OperatorFixture target = startCluster(point.positions().size(), 1, 1)) {
+            restoreAndCompare(target, getTime(point));
+            if (getTime(point).equals(timeDuringMoves)) {
+              assertThat(target.readStatus("relocate").state()).isEqualTo(ChangeState.ABORTED);
+            }
+          } finally {
+            permits.release();
+          }
+        });
   }
 
   @Test
@@ -156,30 +199,57 @@ class PointInTimeRestoreTest {
     }
   }
 
-  private static void checkRetentionInS3(OperatorFixture source) throws Exception {
-    try (SeaweedServer server = new SeaweedServer(directory.resolve("s3"))) {
-      String location = server.formatLocation("second");
-      source.runCli(0, "repository", "init", location);
-      var status = source.runCli(0, "repository", "backup", "--json").parseJson();
-      assertThat(status.get("problems")).isEmpty();
-      String expiredTime = status.get("restorable").get(0).get("from").asText();
-      Instant startTime = Instant.now();
-
-      source.runCli(0, "repository", "init", location, "--retention=1ms", "--backup-interval=1s");
-      POLLING.until(
-          () -> Repository.open(location).getShard(1).listBackups(),
-          backups ->
-              backups.stream()
-                  .allMatch(backup -> backup.endTimeMillis() > startTime.toEpochMilli()));
-      assertThat(
-              source
-                  .runCli(2, "restore", "--dry-run", location, "--to-time=" + expiredTime)
-                  .stderr())
-          .contains("no restorable point at or before");
-      source.runCli(0, "repository", "init", location);
-      waitForPoint(location);
-      source.runCli(0, "restore", "--dry-run", location);
+  /** Restores partitions with an older schema, after moves, and with prepared transactions. */
+  private static void checkPartitionRestores(OperatorFixture target) throws Exception {
+    for (Instant time : List.of(timeDuringChange, timeBeforeDelete)) {
+      restorePartition(target, time, "transfers_0", "day_0");
+      restorePartition(target, time, "transfers_1", "day_1");
+      try (Connection connection = target.cluster().connectToGateway()) {
+        recorder.assertStateAt(time, connection, "(TABLE day_0 UNION ALL TABLE day_1) days");
+      }
+      assertThat(queryGateway(target, "SELECT DISTINCT pg_typeof(amount)::text FROM day_1"))
+          .containsExactly(time.equals(timeDuringChange) ? "integer" : "bigint");
+      executeSql(target, "DROP TABLE day_0, day_1");
     }
+    restorePartition(target, firstTime, "ledger_all", "old_ledger");
+    assertOnlyDecidedEntries(target, "old_ledger");
+  }
+
+  private static void restorePartition(
+      OperatorFixture target, Instant time, String partition, String table) throws Exception {
+    target.runCli(
+        0,
+        "restore",
+        repository.toString(),
+        "--to-time=" + time,
+        "--partition=" + partition,
+        "--into=" + table);
+  }
+
+  private static void assertOnlyDecidedEntries(OperatorFixture target, String table)
+      throws SQLException {
+    assertThat(queryGateway(target, "SELECT split_part(entry, ' ', 1) FROM " + table))
+        .containsExactly("decided", "decided");
+  }
+
+  /** Returns the restorable points from {@code firstTime} to {@code lastTime}, oldest first. */
+  private static List<RestorePoint> listPoints(Instant lastTime) throws IOException {
+    Repository opened = Repository.open(repository.toString());
+    List<RestorePoint> points = new ArrayList<>();
+    for (RestorePoints.Window window : new RestorePoints(opened).listWindows()) {
+      for (long millis : opened.listPointTimes()) {
+        if (window.problem() == null
+            && millis >= Math.max(window.startMillis(), firstTime.toEpochMilli())
+            && millis <= Math.min(window.endMillis(), lastTime.toEpochMilli())) {
+          points.add(opened.readPoint(millis));
+        }
+      }
+    }
+    return points;
+  }
+
+  private static Instant getTime(RestorePoint point) {
+    return Instant.ofEpochMilli(point.timeMillis());
   }
 
   /** Replaces the primary of shard 1 and the metadata leader, which records the points. */
@@ -205,8 +275,9 @@ class PointInTimeRestoreTest {
             .asText();
     assertThat(Instant.parse(restoredTime)).isEqualTo(time);
     try (Connection connection = target.cluster().connectToGateway()) {
-      recorder.assertStateAt(time, connection);
+      recorder.assertStateAt(time, connection, "transfers");
     }
+    assertOnlyDecidedEntries(target, "ledger");
     assertThat(queryGateway(target, "SELECT note FROM notes")).containsExactly("unsharded");
     target.runCli(0, "verify");
   }
@@ -222,7 +293,7 @@ class PointInTimeRestoreTest {
   }
 
   /** Returns the time of a restorable point that follows this call. */
-  private static Instant waitForPoint(Object location) throws Exception {
+  private static Instant waitForPoint(Path location) throws Exception {
     Instant startTime = Instant.now();
     Repository opened = Repository.open(location.toString());
     POLLING.until(() -> new RestorePoints(opened).hasRestorablePointAfter(startTime));

@@ -1,5 +1,6 @@
 package dev.lockstep.acceptance.operator;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -227,11 +228,11 @@ class RepositoryStorageTest {
         String backupId = ShardArchive.createBackupId();
         archive.writeBackupData(backupId, output -> output.write(0));
         archive.writeBackup(
-            new BaseBackup(backupId, "node", 0, new WalRange(1, startLsn, startLsn + 1), 1));
+            new BaseBackup(backupId, "node", 0, new WalRange(1, startLsn, startLsn + 1), 1, 1));
       }
       repository.writePoint(
           new RestorePoint(
-              (chunk + 1) * POINT_MILLIS, metadataId, Map.of(0, new WalPosition(1, wal.endLsn()))));
+              (chunk + 1) * POINT_MILLIS, metadataId, Map.of(0, new WalPosition(1, wal.endLsn())), Set.of()));
     }
   }
 

@@ -46,10 +46,10 @@ final class TransferRecorder implements AutoCloseable {
     OperatorFixture.POLLING.until(() -> acknowledgedCount.get() >= expectedCount);
   }
 
-  /** Asserts that {@code restored} has exactly the transfers that had committed at {@code time}. */
-  void assertStateAt(Instant time, Connection restored) throws SQLException {
+  /** Asserts that {@code relation} has exactly the transfers that had committed at {@code time}. */
+  void assertStateAt(Instant time, Connection restored, String relation) throws SQLException {
     Map<Integer, Integer> rowCounts = new HashMap<>();
-    Jdbc.queryList(restored, "SELECT id FROM transfers", row -> row.getInt(1))
+    Jdbc.queryList(restored, "SELECT id FROM " + relation, row -> row.getInt(1))
         .forEach(id -> rowCounts.merge(id, 1, Integer::sum));
     assertThat(rowCounts).hasSizeGreaterThan(100);
     assertThat(transfers).anyMatch(transfer -> transfer.startTime().isAfter(time));
