@@ -56,6 +56,7 @@ public final class ShardArchive {
     var _ = store.writeObject(formatChunkKey(chunk), writer);
   }
 
+  /** Thread-safe. */
   public InputStream openChunk(WalRange chunk) throws IOException {
     return store.openObject(formatChunkKey(chunk));
   }
@@ -160,13 +161,12 @@ public final class ShardArchive {
   }
 
   /** Reads the backup and the WAL that a restore of {@code position} requires. */
-  void verifyChecksums(WalPosition position) throws IOException {
+  void verifyChecksums(WalPosition position) throws IOException, InterruptedException {
     BaseBackup backup = selectBackup(position);
     WalCoverage coverage = readCoverage(position.term(), backup.wal().startLsn());
     store.verifyChecksum(formatBackupKey(backup.backupId(), DATA_SUFFIX));
-    for (WalRange chunk : coverage.listChunks(coverage.getReplayStartLsn(backup), position.lsn())) {
-      store.verifyChecksum(formatChunkKey(chunk));
-    }
+    new ChunkReader(this)
+        .readChunks(coverage.listChunks(coverage.getReplayStartLsn(backup), position.lsn()), (_, _) -> {});
   }
 
   /** Deletes the backups and WAL that no position from {@code oldest} on requires. */

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.repository;
 
+import dev.lockstep.client.repository.ChunkReader;
 import dev.lockstep.client.repository.ShardArchive;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.core.recovery.BaseBackup;
@@ -35,14 +36,13 @@ record ShardStager(ShardArchive archive, WalPosition position, RestoreStaging st
       throws IOException, InterruptedException {
     BaseBackup backup = archive.selectBackup(position);
     WalCoverage coverage = archive.readCoverage(position.term(), backup.wal().startLsn());
-    for (WalRange chunk : coverage.listChunks(coverage.getReplayStartLsn(backup), position.lsn())) {
-      long endLsn = Math.min(coverage.getUsableEndLsn(chunk), position.lsn());
-      try (InputStream wal = archive.openChunk(chunk)) {
-        replay.writeWal(chunk.startLsn(), endLsn, wal);
-        // The checksum follows the last byte.
-        wal.transferTo(OutputStream.nullOutputStream());
-      }
-      listener.recordBytes(endLsn - chunk.startLsn());
-    }
+    new ChunkReader(archive)
+        .readChunks(
+            coverage.listChunks(coverage.getReplayStartLsn(backup), position.lsn()),
+            (chunk, wal) -> {
+              long endLsn = Math.min(coverage.getUsableEndLsn(chunk), position.lsn());
+              replay.writeWal(chunk.startLsn(), endLsn, wal);
+              listener.recordBytes(endLsn - chunk.startLsn());
+            });
   }
 }
