@@ -56,7 +56,8 @@ public final class RestorePointRules {
   }
 
   /** Returns whether a restore of {@code state} commits a prepared transaction with that DDL. */
-  public static boolean isDdlCommitted(MetadataSnapshot state, boolean isChange, String decisionId) {
+  public static boolean isDdlCommitted(
+      MetadataSnapshot state, boolean isChange, String decisionId) {
     MetadataStateMachine machine = new MetadataStateMachine();
     machine.restoreSnapshot(state);
     return isChange

@@ -8,4 +8,9 @@ package dev.lockstep.core.recovery;
  * @param dataByteCount the uncompressed size
  */
 public record BaseBackup(
-    String backupId, String nodeName, long endTimeMillis, WalRange wal, long byteCount, long dataByteCount) {}
+    String backupId,
+    String nodeName,
+    long endTimeMillis,
+    WalRange wal,
+    long byteCount,
+    long dataByteCount) {}

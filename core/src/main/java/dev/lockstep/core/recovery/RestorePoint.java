@@ -1,8 +1,8 @@
 package dev.lockstep.core.recovery;
 
-import java.util.Set;
 import dev.lockstep.core.model.WalPosition;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A state that the cluster had. It is restorable once each position has a base backup and the WAL
@@ -14,4 +14,7 @@ import java.util.Map;
  * @param committedIds the transactions that can be prepared at a position, and have committed
  */
 public record RestorePoint(
-    long timeMillis, String metadataId, Map<Integer, WalPosition> positions, Set<String> committedIds) {}
+    long timeMillis,
+    String metadataId,
+    Map<Integer, WalPosition> positions,
+    Set<String> committedIds) {}

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class PauseGroupTest {
   @Test
   void pausesTheBusyShardLast() {
-    assertThat(PauseGroup.computeGroups(Map.of(0, 0.0, 1, 54_000.0, 2, 4000.0, 3, 1700.0, 4, 300.0)))
+    assertThat(
+            PauseGroup.computeGroups(Map.of(0, 0.0, 1, 54_000.0, 2, 4000.0, 3, 1700.0, 4, 300.0)))
         .containsExactly(
             new PauseGroup(List.of(0, 4), 4),
             new PauseGroup(List.of(3, 2), 2),

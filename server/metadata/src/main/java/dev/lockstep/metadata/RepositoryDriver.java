@@ -1,8 +1,6 @@
 package dev.lockstep.metadata;
 
 import dev.lockstep.client.DdlTransactionId;
-import java.util.HashSet;
-import java.util.Set;
 import dev.lockstep.client.repository.Repository;
 import dev.lockstep.client.repository.RepositoryJobs;
 import dev.lockstep.client.repository.RepositoryMethods;
@@ -21,10 +19,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -205,7 +205,8 @@ final class RepositoryDriver {
           .filter(id -> RestorePointRules.isDdlCommitted(after, id.isChange(), id.decisionId()))
           .ifPresent(_ -> committedIds.add(globalId));
     }
-    RestorePoint point = new RestorePoint(pause.timeMillis(), storedMetadataId, pause.positions(), committedIds);
+    RestorePoint point =
+        new RestorePoint(pause.timeMillis(), storedMetadataId, pause.positions(), committedIds);
     repository.writePoint(point);
     recentPoints.addLast(point);
     if (recentPoints.size() > MAX_RECENT_POINTS) {

@@ -1,23 +1,23 @@
 package dev.lockstep.cli.backup;
 
-import dev.lockstep.cluster.backup.PartitionRestorer;
-import picocli.CommandLine.ArgGroup;
-import java.sql.SQLException;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cli.option.JsonOption;
 import dev.lockstep.client.repository.Repository;
 import dev.lockstep.client.repository.RestorePoints;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.backup.BackupRestorer;
+import dev.lockstep.cluster.backup.PartitionRestorer;
 import dev.lockstep.cluster.backup.RepositoryControl;
 import dev.lockstep.core.recovery.RestorePoint;
 import dev.lockstep.metadata.ClusterRestore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,7 +26,9 @@ import picocli.CommandLine.Parameters;
 /** The {@code restore} command. */
 @Command(
     name = "restore",
-    description = "Restores an empty, running cluster from a repository or a logical backup, or one partition into a new table.")
+    description =
+        "Restores an empty, running cluster from a repository or a logical backup, or one partition"
+            + " into a new table.")
 public final class RestoreCommand implements Callable<Integer> {
   private record PointReport(String time, int shardCount) {}
 

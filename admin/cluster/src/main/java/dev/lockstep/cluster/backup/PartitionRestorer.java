@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.backup;
 
-import dev.lockstep.core.model.ShardPlacement;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.client.repository.Repository;
@@ -17,6 +16,7 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.core.recovery.RestorePoint;
@@ -42,7 +42,8 @@ import org.postgresql.copy.CopyIn;
 
 /**
  * Restores the rows that a partition had at a point into a new table of a running cluster. For each
- * leaf, one node recovers the shard that owned it. One transaction then creates and loads the table.
+ * leaf, one node recovers the shard that owned it. One transaction then creates and loads the
+ * table.
  */
 public final class PartitionRestorer {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);

@@ -48,7 +48,8 @@ public final class BaseBackupStream implements AutoCloseable {
    *
    * @throws IOException also if PostgreSQL finds a page with a wrong checksum
    */
-  public long copyArchive(OutputStream output, TransferListener listener) throws IOException, InterruptedException {
+  public long copyArchive(OutputStream output, TransferListener listener)
+      throws IOException, InterruptedException {
     InputStream archive = process.getInputStream();
     byte[] label = archive.readNBytes(LABEL_BYTES);
     output.write(label);

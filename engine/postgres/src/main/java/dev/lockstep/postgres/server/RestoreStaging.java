@@ -1,23 +1,21 @@
 package dev.lockstep.postgres.server;
 
-import static java.util.Objects.requireNonNull;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.UUID;
 import static dev.lockstep.postgres.server.PostgresServer.DATA;
+import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.core.recovery.Timeline;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.postgresql.replication.LogSequenceNumber;
 
 /**
@@ -62,7 +60,8 @@ public final class RestoreStaging {
 
   /** The data has the source's passwords, so only a certificate logs in. */
   private PostgresServer openServer(int port) throws IOException {
-    return new PostgresServer(parent.selectInstallation(), parent.resolvePath(name), port, _ -> "none");
+    return new PostgresServer(
+        parent.selectInstallation(), parent.resolvePath(name), port, _ -> "none");
   }
 
   public long measureFreeBytes() {
@@ -116,8 +115,7 @@ public final class RestoreStaging {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
     }
-    return new StagedReplay(
-        staging, openServer(port), timeline);
+    return new StagedReplay(staging, openServer(port), timeline);
   }
 
   /** Stops {@code replay}, checks that the WAL ends at {@code expected}, and flushes the data. */

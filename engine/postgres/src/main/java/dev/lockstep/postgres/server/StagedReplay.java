@@ -1,8 +1,7 @@
 package dev.lockstep.postgres.server;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.stream.Stream;
 import static dev.lockstep.postgres.server.PostgresServer.DATA;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.core.recovery.Timeline;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Adds WAL to an extracted base backup. Once more than a limit is unreplayed, a private standby
@@ -51,8 +51,7 @@ public final class StagedReplay implements AutoCloseable {
   private long partialSegmentLsn = -1;
   private boolean started;
 
-  StagedReplay(
-      ServerDirectory directory, PostgresServer server, Timeline timeline)
+  StagedReplay(ServerDirectory directory, PostgresServer server, Timeline timeline)
       throws IOException {
     this.directory = directory;
     this.server = server;
@@ -138,7 +137,9 @@ public final class StagedReplay implements AutoCloseable {
         throw new IOException(
             "the replay failed: "
                 + lines
-                    .filter(Pattern.compile("PANIC:|FATAL: (?!.*the database system)|terminated").asPredicate())
+                    .filter(
+                        Pattern.compile("PANIC:|FATAL: (?!.*the database system)|terminated")
+                            .asPredicate())
                     .findFirst()
                     .orElse("PostgreSQL has exited"));
       }

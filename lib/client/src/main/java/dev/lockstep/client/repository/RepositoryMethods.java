@@ -1,11 +1,11 @@
 package dev.lockstep.client.repository;
 
-import java.util.UUID;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.rpc.RpcMethod;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The methods for archiving and restoring. No call waits for the repository, unless it says so. */

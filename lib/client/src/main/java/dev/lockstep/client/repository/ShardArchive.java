@@ -166,7 +166,8 @@ public final class ShardArchive {
     WalCoverage coverage = readCoverage(position.term(), backup.wal().startLsn());
     store.verifyChecksum(formatBackupKey(backup.backupId(), DATA_SUFFIX));
     new ChunkReader(this)
-        .readChunks(coverage.listChunks(coverage.getReplayStartLsn(backup), position.lsn()), (_, _) -> {});
+        .readChunks(
+            coverage.listChunks(coverage.getReplayStartLsn(backup), position.lsn()), (_, _) -> {});
   }
 
   /** Deletes the backups and WAL that no position from {@code oldest} on requires. */

@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
-/** Makes one stream of a repository share the host's copy rate with its changes. Not thread-safe. */
+/**
+ * Makes one stream of a repository share the host's copy rate with its changes. Not thread-safe.
+ */
 final class BulkPacer {
   private static final int STEP_BYTES = 1 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
@@ -16,8 +18,7 @@ final class BulkPacer {
   private final HostScheduler scheduler;
   private final BackendIsolation isolation;
   private final HostScheduler.Demand demand =
-      new HostScheduler.Demand(
-          UUID.randomUUID().toString(), ChangeControls.DEFAULT, 0, true, null);
+      new HostScheduler.Demand(UUID.randomUUID().toString(), ChangeControls.DEFAULT, 0, true, null);
   private long unpacedBytes;
 
   BulkPacer(HostScheduler scheduler, BackendIsolation isolation) {
@@ -35,7 +36,8 @@ final class BulkPacer {
       Thread.sleep(POLL_INTERVAL);
     }
     BulkGrant grant = scheduler.requestGrant(demand, false);
-    TimeUnit.NANOSECONDS.sleep(scheduler.reserveCopyTime(grant.computeCopyNanos(unpacedBytes), false));
+    TimeUnit.NANOSECONDS.sleep(
+        scheduler.reserveCopyTime(grant.computeCopyNanos(unpacedBytes), false));
     unpacedBytes = 0;
   }
 }

@@ -1,7 +1,6 @@
 package dev.lockstep.shard.repository;
 
 import dev.lockstep.client.repository.Repository;
-import dev.lockstep.client.repository.RepositoryMethods.ExportRequest;
 import dev.lockstep.client.repository.RepositoryMethods.ExportState;
 import dev.lockstep.client.repository.RepositoryMethods.ExportedPartition;
 import dev.lockstep.core.Sql;
@@ -54,7 +53,10 @@ final class PartitionExport {
   private volatile ExportState idleState = STAGING;
 
   PartitionExport(
-      ExportedPartition partition, RestoreStaging staging, Credentials credentials, BulkPacer pacer) {
+      ExportedPartition partition,
+      RestoreStaging staging,
+      Credentials credentials,
+      BulkPacer pacer) {
     this.partition = partition;
     this.staging = staging;
     this.credentials = credentials;
@@ -156,8 +158,7 @@ final class PartitionExport {
     }
   }
 
-  private void finishRecovery(Connection connection)
-      throws SQLException, IOException {
+  private void finishRecovery(Connection connection) throws SQLException, IOException {
     long endLsn =
         Jdbc.queryOne(connection, "SELECT pg_last_wal_replay_lsn() - '0/0'", row -> row.getLong(1));
     if (endLsn != partition.position().lsn()) {

@@ -1,6 +1,5 @@
 package dev.lockstep.shard.repository;
 
-import java.util.UUID;
 import dev.lockstep.client.repository.RepositoryMethods.ExportRequest;
 import dev.lockstep.client.repository.RepositoryMethods.ExportState;
 import dev.lockstep.postgres.server.PostgresServer;
@@ -8,6 +7,7 @@ import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.RequestDeclinedException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 

@@ -72,8 +72,7 @@ final class PointMarker {
     }
     Mark mark =
         session.queryOne(
-            MARK,
-            row -> new Mark(new WalPosition(term, row.getLong(2)), toSet(row.getArray(1))));
+            MARK, row -> new Mark(new WalPosition(term, row.getLong(2)), toSet(row.getArray(1))));
     marked = true;
     return mark;
   }

@@ -1,7 +1,5 @@
 package dev.lockstep.shard.repository;
 
-import dev.lockstep.postgres.server.StagedReplay;
-import dev.lockstep.postgres.server.TransferListener;
 import dev.lockstep.client.repository.PointMethods;
 import dev.lockstep.client.repository.Repository;
 import dev.lockstep.client.repository.RepositoryMethods.ArchiveState;
@@ -11,20 +9,18 @@ import dev.lockstep.client.repository.RepositoryMethods.StageRequest;
 import dev.lockstep.client.repository.ShardArchive;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
-import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.core.recovery.BaseBackup;
-import dev.lockstep.core.recovery.WalCoverage;
 import dev.lockstep.core.recovery.WalRange;
 import dev.lockstep.postgres.server.BaseBackupStream;
 import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.postgres.server.RestoreStaging;
+import dev.lockstep.postgres.server.StagedReplay;
+import dev.lockstep.postgres.server.TransferListener;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.shard.replica.AdminSession;
 import dev.lockstep.shard.replica.ShardReplica;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -144,7 +140,8 @@ final class ReplicaArchive {
             pacer.awaitAdmission(count);
           };
       long byteCount =
-          archive.writeBackupData(backupId, output -> startLsn.set(stream.copyArchive(output, listener)));
+          archive.writeBackupData(
+              backupId, output -> startLsn.set(stream.copyArchive(output, listener)));
       long endLsn =
           backupSession.queryOne(
               """
@@ -163,7 +160,8 @@ final class ReplicaArchive {
               context.node().name(),
               System.currentTimeMillis(),
               new WalRange(term, startLsn.get(), endLsn),
-              byteCount, dataByteCount.get()));
+              byteCount,
+              dataByteCount.get()));
     } catch (IOException | SQLException failure) {
       archive.deleteBackup(backupId);
       throw failure;

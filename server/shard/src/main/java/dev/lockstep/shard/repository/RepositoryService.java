@@ -1,15 +1,16 @@
 package dev.lockstep.shard.repository;
 
 import static java.util.Objects.requireNonNull;
-import java.io.IOException;
-import dev.lockstep.postgres.server.PostgresServer;
+
 import dev.lockstep.client.repository.PointMethods;
-import java.util.Collections;
 import dev.lockstep.client.repository.Repository;
 import dev.lockstep.client.repository.RepositoryMethods;
+import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcServer;
 import dev.lockstep.shard.replica.HostedReplicas;
+import java.io.IOException;
+import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -29,7 +30,8 @@ public final class RepositoryService {
     this.host = host;
   }
 
-  public static void registerMethods(NodeContext context, HostedReplicas replicas, ShardHost host) throws IOException {
+  public static void registerMethods(NodeContext context, HostedReplicas replicas, ShardHost host)
+      throws IOException {
     RepositoryService service = new RepositoryService(context, replicas, host);
     for (PostgresServer postgres : replicas.getServers().values()) {
       postgres.getRestoreStaging().discardInterruptedWork();
@@ -56,7 +58,8 @@ public final class RepositoryService {
         PointMethods.PREPARE_POINT,
         request -> service.getArchive(request.shardId()).preparePoint(request));
     server.register(
-        PointMethods.MARK_POINT, request -> service.getArchive(request.shardId()).markPoint(request));
+        PointMethods.MARK_POINT,
+        request -> service.getArchive(request.shardId()).markPoint(request));
     server.register(
         PointMethods.FINISH_POINT,
         request -> service.getArchive(request.shardId()).finishPoint(request));

@@ -5,19 +5,16 @@ import dev.lockstep.client.repository.ShardArchive;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.core.recovery.BaseBackup;
 import dev.lockstep.core.recovery.WalCoverage;
-import dev.lockstep.core.recovery.WalRange;
 import dev.lockstep.postgres.server.RestoreStaging;
 import dev.lockstep.postgres.server.StagedReplay;
 import dev.lockstep.postgres.server.TransferListener;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 
 /** Reads one position of a shard from a repository into {@code staging}. */
 record ShardStager(ShardArchive archive, WalPosition position, RestoreStaging staging) {
   /** Extracts the base backup, and prepares the replay. */
-  StagedReplay extractBackup(TransferListener listener)
-      throws IOException, InterruptedException {
+  StagedReplay extractBackup(TransferListener listener) throws IOException, InterruptedException {
     BaseBackup backup = archive.selectBackup(position);
     staging.discardData();
     long freeBytes = staging.measureFreeBytes();

@@ -1,9 +1,5 @@
 package dev.lockstep.acceptance.operator;
 
-import dev.lockstep.common.Parallel;
-import java.util.concurrent.Semaphore;
-import java.io.IOException;
-import java.util.ArrayList;
 import static dev.lockstep.acceptance.operator.OperatorFixture.POLLING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,25 +9,28 @@ import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.PortReservation;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
+import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.recovery.RestorePoint;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.TestCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Records clients through faults and changes, and compares restored clusters with that record. */
@@ -40,7 +39,8 @@ class PointInTimeRestoreTest {
   private static final int POINT_COUNT = 10;
   private static final int CONCURRENT_RESTORE_COUNT = 2;
   private static final String QUERY_OWNERS =
-      "SELECT shard_id FROM lockstep.partitions WHERE table_name = 'transfers' ORDER BY partition_name";
+      "SELECT shard_id FROM lockstep.partitions WHERE table_name = 'transfers' ORDER BY"
+          + " partition_name";
 
   @TempDir static Path directory;
   private static Path repository;

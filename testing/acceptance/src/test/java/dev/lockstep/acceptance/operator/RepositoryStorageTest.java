@@ -1,6 +1,5 @@
 package dev.lockstep.acceptance.operator;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -232,7 +232,10 @@ class RepositoryStorageTest {
       }
       repository.writePoint(
           new RestorePoint(
-              (chunk + 1) * POINT_MILLIS, metadataId, Map.of(0, new WalPosition(1, wal.endLsn())), Set.of()));
+              (chunk + 1) * POINT_MILLIS,
+              metadataId,
+              Map.of(0, new WalPosition(1, wal.endLsn())),
+              Set.of()));
     }
   }
 

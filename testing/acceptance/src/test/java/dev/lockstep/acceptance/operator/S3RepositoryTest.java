@@ -25,8 +25,9 @@ class S3RepositoryTest {
       for (String sql :
           List.of(
               "CREATE TYPE mood AS ENUM ('calm')",
-              "CREATE TABLE events (day int, id int, \"The Note\" text, mood mood,"
-                  + " doubled int GENERATED ALWAYS AS (2 * id) STORED, PRIMARY KEY (day, id)) PARTITION BY RANGE (day)",
+              "CREATE TABLE events (day int, id int, \"The Note\" text, mood mood, doubled int"
+                  + " GENERATED ALWAYS AS (2 * id) STORED, PRIMARY KEY (day, id)) PARTITION BY"
+                  + " RANGE (day)",
               "CREATE TABLE events_0 PARTITION OF events FOR VALUES FROM (0) TO (1)",
               "INSERT INTO events VALUES (0, 21, E'a\\tb\\né', 'calm'), (0, 1, NULL, NULL)")) {
         Jdbc.execute(gateway, sql);
@@ -39,12 +40,15 @@ class S3RepositoryTest {
       source.runCli(0, "restore", "--dry-run", location, atTime);
 
       Jdbc.execute(gateway, "DROP TABLE events_0");
-      String[] restore = {"restore", location, atTime, "--partition=events_0", "--into=\"Old Day\""};
+      String[] restore = {
+        "restore", location, atTime, "--partition=events_0", "--into=\"Old Day\""
+      };
       assertThat(source.runCli(0, restore).stdout()).contains("the 2 rows");
       assertThat(
               Jdbc.queryList(
                   gateway,
-                  "SELECT concat_ws('|', id, \"The Note\", mood, doubled) FROM \"Old Day\" ORDER BY id",
+                  "SELECT concat_ws('|', id, \"The Note\", mood, doubled) FROM \"Old Day\" ORDER BY"
+                      + " id",
                   row -> row.getString(1)))
           .containsExactly("1|2", "21|a\tb\né|calm|42");
       assertThat(source.runCli(2, restore).stderr()).contains("already exists");

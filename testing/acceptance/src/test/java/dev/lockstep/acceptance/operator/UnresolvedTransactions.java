@@ -25,7 +25,10 @@ final class UnresolvedTransactions implements AutoCloseable {
   UnresolvedTransactions(TestCluster cluster) throws SQLException {
     this.cluster = cluster;
     try (Connection gateway = cluster.connectToGateway()) {
-      Jdbc.execute(gateway, "CREATE TABLE ledger (day int, entry text, PRIMARY KEY (day, entry)) PARTITION BY RANGE (day)");
+      Jdbc.execute(
+          gateway,
+          "CREATE TABLE ledger (day int, entry text, PRIMARY KEY (day, entry)) PARTITION BY RANGE"
+              + " (day)");
       Jdbc.execute(
           gateway,
           "CREATE TABLE ledger_all PARTITION OF ledger FOR VALUES FROM (0) TO (1)"
@@ -93,7 +96,8 @@ final class UnresolvedTransactions implements AutoCloseable {
       String leaf =
           Jdbc.queryOne(
               gateway,
-              "SELECT partition_name FROM lockstep.partitions WHERE table_name = 'ledger' AND shard_id = "
+              "SELECT partition_name FROM lockstep.partitions WHERE table_name = 'ledger' AND"
+                  + " shard_id = "
                   + shardId,
               row -> row.getString(1));
       Jdbc.execute(shard, "CREATE TEMP TABLE hashed (entry text) PARTITION BY HASH (entry)");
