@@ -26,6 +26,10 @@ class RestorePointRulesTest {
     MetadataSnapshot finished = metadata.machine.takeSnapshot();
     assertThat(RestorePointRules.findObstacle(copying, finished)).isPresent();
     assertThat(RestorePointRules.findObstacle(finished, finished)).isEmpty();
+    assertThat(RestorePointRules.isDdlCommitted(copying, true, "a")).isFalse();
+    assertThat(RestorePointRules.isDdlCommitted(finished, true, "a")).isTrue();
+    assertThat(RestorePointRules.isDdlCommitted(finished, true, "unsubmitted")).isFalse();
+    assertThat(RestorePointRules.isDdlCommitted(finished, false, "unsubmitted")).isFalse();
   }
 
   @Test
