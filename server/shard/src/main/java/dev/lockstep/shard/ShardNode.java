@@ -13,6 +13,7 @@ import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.replica.HostedReplicas;
 import dev.lockstep.shard.repository.RepositoryService;
+import dev.lockstep.shard.repository.ShardHost;
 import java.io.IOException;
 import java.util.List;
 
@@ -81,7 +82,8 @@ public final class ShardNode {
     host.start(replicas.getServers().values());
     metrics.registerSlownessGauge(host);
     metrics.registerGauges(replicas);
-    RepositoryService.registerMethods(context, replicas);
+    RepositoryService.registerMethods(
+        context, replicas, new ShardHost(dataServer, control.getScheduler(), isolation));
     dataServer.setProblemSource(replicas::findProblem);
     return new RunningNode(control, dataServer, isolation, host, replicas);
   }

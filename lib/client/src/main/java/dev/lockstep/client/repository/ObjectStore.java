@@ -41,11 +41,19 @@ record ObjectStore(Storage storage) {
 
   /** Durably stores an object, or nothing if {@code writer} throws. Returns its stored size. */
   long writeObject(String key, ContentWriter writer) throws IOException, InterruptedException {
+    return writeObject(key, 0, writer);
+  }
+
+  /** Compresses on {@code threadCount} further threads, or on the caller's if that is 0. */
+  long writeObject(String key, int threadCount, ContentWriter writer)
+      throws IOException, InterruptedException {
     return storage.writeObject(
         key + SUFFIX,
         stored -> {
           try (OutputStream output =
-              new ZstdOutputStreamNoFinalizer(stored, COMPRESSION_LEVEL).setChecksum(true)) {
+              new ZstdOutputStreamNoFinalizer(stored, COMPRESSION_LEVEL)
+                  .setChecksum(true)
+                  .setWorkers(threadCount)) {
             writer.writeContent(output);
           }
         });

@@ -45,6 +45,7 @@ final class S3Upload extends OutputStream {
     this.buffer = allocateBuffer();
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // By releaseResources, or by the task of the part.
   private ByteBuffer allocateBuffer() {
     arena = Arena.ofShared();
     int doublingCount = Math.min(parts.size() / PARTS_PER_DOUBLING, MAX_DOUBLINGS);

@@ -24,6 +24,9 @@ public final class ShardArchive {
   private static final String DESCRIPTOR_SUFFIX = ".json";
   private static final String DATA_SUFFIX = ".tar";
 
+  /** On the reading thread, compression would limit a base backup to about 320 MB/s. */
+  private static final int BACKUP_THREAD_COUNT = 2;
+
   private final ObjectStore store;
   private final int shardId;
   private final Map<Long, Timeline> timelines = new HashMap<>();
@@ -64,7 +67,7 @@ public final class ShardArchive {
   /** Stores the tar archive of a backup, which counts from {@link #writeBackup} on. */
   public long writeBackupData(String backupId, ContentWriter writer)
       throws IOException, InterruptedException {
-    return store.writeObject(formatBackupKey(backupId, DATA_SUFFIX), writer);
+    return store.writeObject(formatBackupKey(backupId, DATA_SUFFIX), BACKUP_THREAD_COUNT, writer);
   }
 
   public InputStream openBackupData(String backupId) throws IOException {

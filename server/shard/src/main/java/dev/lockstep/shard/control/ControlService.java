@@ -262,4 +262,8 @@ public final class ControlService implements PrimaryLifecycle {
     }
     return primary;
   }
+
+  public HostScheduler getScheduler() {
+    return localScheduler;
+  }
 }

@@ -23,7 +23,9 @@ class CommitBarrierTest {
               return true;
             });
     Thread thread = Thread.ofPlatform().daemon().start(deletion);
-    await().atMost(Duration.ofMinutes(1)).until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> thread.getState() == Thread.State.TIMED_WAITING);
     assertThat(barrier.releaseDecisions("other point")).isFalse();
     assertThat(deletion).isNotDone();
     assertThat(barrier.releaseDecisions("point")).isTrue();

@@ -202,7 +202,8 @@ class PointInTimeRestoreTest {
   /** Restores partitions with an older schema, after moves, and with prepared transactions. */
   private static void checkPartitionRestores(OperatorFixture target) throws Exception {
     for (Instant time : List.of(timeDuringChange, timeBeforeDelete)) {
-      Parallel.forEach(List.of(0, 1), day -> restorePartition(target, time, "transfers_" + day, "day_" + day));
+      Parallel.forEach(
+          List.of(0, 1), day -> restorePartition(target, time, "transfers_" + day, "day_" + day));
       try (Connection connection = target.cluster().connectToGateway()) {
         recorder.assertStateAt(time, connection, "(TABLE day_0 UNION ALL TABLE day_1) days");
       }
