@@ -383,6 +383,30 @@ class InPlaceChangeTest {
     table.commitAndCompare(change);
   }
 
+  /** The indexed function waits for an advisory lock, which keeps the build running. */
+  @Test
+  void runningIndexBuildIsCanceledAtTheReserveAndRepeated() throws Exception {
+    Connection client = table.openClient();
+    Jdbc.execute(
+        table.openSession(POSTGRES.getAdminLogin()),
+        "CREATE OR REPLACE FUNCTION public.await_lock(value int) RETURNS int IMMUTABLE LANGUAGE"
+            + " plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(39); RETURN value; END'");
+    ChangeExecution change = table.beginChange("CREATE INDEX ON t (public.await_lock(n))");
+    Jdbc.execute(client, "SELECT pg_advisory_lock(39)");
+    String countWaiters =
+        "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 39 AND NOT granted";
+    change.startBuild();
+    TableFixture.waitUntil(() -> table.queryNumber(countWaiters) > 0);
+
+    table.getEnvironment().setFreeDiskBytes(DiskGuard.RESERVE_BYTES - 1);
+    TableFixture.waitUntil(() -> table.queryNumber(countWaiters) == 0);
+    TableFixture.waitForDiskShortage(change);
+
+    Jdbc.execute(client, "SELECT pg_advisory_unlock(39)");
+    table.getEnvironment().setFreeDiskBytes(Long.MAX_VALUE);
+    table.commitAndCompare(change);
+  }
+
   @Test
   void indexesThatTakeTheReserveFailTheBuild() throws Exception {
     ChangeExecution change = table.beginChange(DDL);

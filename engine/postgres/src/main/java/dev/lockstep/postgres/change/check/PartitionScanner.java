@@ -90,16 +90,18 @@ public record PartitionScanner(
    */
   public List<InvalidRow> scanPartition(String name, int maxCount, LongConsumer progressListener)
       throws SQLException, InterruptedException {
-    return connections.callWithConnection(
-        connection -> {
-          try {
-            return new Scan(this, connection, name).scanRows(maxCount, progressListener);
-          } finally {
-            if (!connection.isClosed() && connection.getAutoCommit()) {
-              Jdbc.execute(connection, "DISCARD TEMP");
-            }
-          }
-        });
+    return throttle.callIsolated(
+        () ->
+            connections.callWithConnection(
+                connection -> {
+                  try {
+                    return new Scan(this, connection, name).scanRows(maxCount, progressListener);
+                  } finally {
+                    if (!connection.isClosed() && connection.getAutoCommit()) {
+                      Jdbc.execute(connection, "DISCARD TEMP");
+                    }
+                  }
+                }));
   }
 
   /** One pass over one partition. */
