@@ -28,4 +28,5 @@ A plain `CHECKPOINT` frees little, for three reasons:
 - A standby can only repeat a checkpoint of its primary. The node asks the primary of each of its shards, awaits the replay, and then runs a restartpoint.
 
 In `ChangeResourceFaultTest`, a standby on a 2 GiB tmpfs had 400 MiB free and 597 MiB of WAL. One round removed 29 segments in about a second,
-and the rewrite committed without any other space. That test does not cover the switching, nor a disk that a verification's spool fills.
+and the rewrite committed without any other space. By hand, the target of a move with 40 recycled segments went from 816 to 80 MiB of WAL in three
+rounds. No test covers that switching, or a disk that a verification's spool fills.
