@@ -73,6 +73,6 @@ needs two. They apply only while a change's own transaction is older than the mi
 
 ## What remains
 
-- Several DDL groups are not atomic together. The row commits only if all of them do.
+- Several DDL steps are not atomic together; [several-tables.md](several-tables.md) makes most transactions one step. The row commits only if all do.
 - The metadata remembers 4,096 catalog requests, and none after a recovery from the shards. A shard that asks
   later than that rolls the row back.

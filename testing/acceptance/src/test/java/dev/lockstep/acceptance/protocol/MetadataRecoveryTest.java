@@ -1,5 +1,7 @@
 package dev.lockstep.acceptance.protocol;
 
+import dev.lockstep.postgres.Jdbc;
+import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.cluster.LocalNode;
@@ -68,6 +70,36 @@ class MetadataRecoveryTest {
       assertUnappliedCommitIsRecovered(protocol, "unapplied", 3);
       assertUnappliedCommitIsRecovered(protocol, "unwitnessed", 5, "--commit", "unwitnessed");
       assertTombstoneIsRecoveredFromTheWitnesses(protocol);
+      assertGroupIsRecoveredAsOneChange(protocol);
+    }
+  }
+
+  private static void assertGroupIsRecoveredAsOneChange(ProtocolCluster protocol) throws Exception {
+    TestCluster cluster = protocol.getCluster();
+    try (Connection connection = cluster.connectToGateway()) {
+      Jdbc.execute(
+          connection,
+          """
+          CREATE TABLE shipments (day int PRIMARY KEY) PARTITION BY RANGE (day);
+          CREATE TABLE shipments_0 PARTITION OF shipments FOR VALUES FROM (0) TO (1)
+          """);
+    }
+    CompletableFuture<String> hit =
+        protocol.setBreakpoint(
+            protocol.getCoordinators(),
+            new Breakpoint("group", "DecideCommit", Breakpoint.Mode.BEFORE, Breakpoint.ANY_SHARD));
+    String sql = "ALTER TABLE shipments ADD grouped int; ALTER TABLE events ADD grouped int";
+    assertThat(cluster.runCli("alter", "--detach", "--id=group", "-c", sql).exitCode()).isZero();
+    hit.get();
+
+    replaceMetadataDisks(cluster, 5);
+    assertThat(cluster.runCli("metadata", "recover").stderr()).contains("in doubt: group. ");
+    recoverMetadata(cluster, "--commit", "group");
+    protocol.releaseBreakpoints();
+
+    assertThat(cluster.runCli("wait", "group", "--json").parseJson().get("table").asText()).isEqualTo("shipments, events");
+    try (Connection connection = cluster.connectToGateway()) {
+      Jdbc.execute(connection, "SELECT grouped FROM shipments; SELECT grouped FROM events");
     }
   }
 
