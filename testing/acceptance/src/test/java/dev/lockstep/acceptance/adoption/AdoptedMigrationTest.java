@@ -40,9 +40,10 @@ class AdoptedMigrationTest {
 
   private static final List<PlainServer> SERVERS = new ArrayList<>();
   private static TestCluster cluster;
- private static Path shardFile;
+  private static Path shardFile;
 
-  @BeforeAll static void adoptServers(@TempDir Path directory) throws Exception {
+  @BeforeAll
+  static void adoptServers(@TempDir Path directory) throws Exception {
     SERVERS.add(new PlainServer(0, "public"));
     SERVERS.add(new PlainServer(1, "public"));
     restartFirstServer(PREPARED_LIMIT);
@@ -53,7 +54,8 @@ class AdoptedMigrationTest {
             CREATE TABLE public.schema_version (version int UNIQUE INITIALLY DEFERRED);
             GRANT ALL ON public.schema_version TO lockstep_app
             """);
-    shardFile = Files.write(
+    shardFile =
+        Files.write(
             directory.resolve("shards.txt"), SERVERS.stream().map(PlainServer::formatUrl).toList());
     cluster =
         new TestCluster(ClusterLayout.ofLocalNodes(2, 1, 1, 1, 1), Fleet.parseFile(shardFile));
@@ -156,11 +158,14 @@ class AdoptedMigrationTest {
               CREATE TABLE shipments_%1$d PARTITION OF shipments FOR VALUES FROM (%1$d) TO (%1$d + 1);
               INSERT INTO shipments VALUES (%1$d);
               GRANT SELECT ON shipments TO lockstep_app
-              """.formatted(index));
+              """
+                  .formatted(index));
     }
     awaitFirstServer();
     assertThat(cluster.runCli("adopt", shardFile.toString(), "shipments").exitCode()).isZero();
-    String ddl = ADD_BY_COPY.formatted("ratio") + "; ALTER TABLE shipments ADD ratio float8 DEFAULT random() CHECK (ratio %s 1)";
+    String ddl =
+        ADD_BY_COPY.formatted("ratio")
+            + "; ALTER TABLE shipments ADD ratio float8 DEFAULT random() CHECK (ratio %s 1)";
 
     assertThat(startMigration(ddl.formatted(">"), 5).get()).isEqualTo("23514");
     assertApplied("ratio", 5, false);
@@ -168,11 +173,13 @@ class AdoptedMigrationTest {
 
     assertApplied("ratio", 5, true);
     try (Connection connection = cluster.connectToGateway()) {
-      assertThat(Jdbc.queryList(connection, "SELECT ratio FROM shipments", row -> row.getDouble(1))).hasSize(2);
+      assertThat(Jdbc.queryList(connection, "SELECT ratio FROM shipments", row -> row.getDouble(1)))
+          .hasSize(2);
     }
   }
 
-  @Test void checksDeferredConstraintsBeforeTheChange() throws Exception {
+  @Test
+  void checksDeferredConstraintsBeforeTheChange() throws Exception {
     String script = "ALTER TABLE events ADD height int; INSERT INTO schema_version VALUES (2)";
 
     assertThat(startMigration(script, 2).get()).isEqualTo("23505");

@@ -1,7 +1,5 @@
 package dev.lockstep.acceptance.protocol;
 
-import dev.lockstep.postgres.Jdbc;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.cluster.LocalNode;
@@ -12,9 +10,11 @@ import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
 import java.nio.file.Files;
+import java.sql.Connection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -97,7 +97,8 @@ class MetadataRecoveryTest {
     recoverMetadata(cluster, "--commit", "group");
     protocol.releaseBreakpoints();
 
-    assertThat(cluster.runCli("wait", "group", "--json").parseJson().get("table").asText()).isEqualTo("shipments, events");
+    assertThat(cluster.runCli("wait", "group", "--json").parseJson().get("table").asText())
+        .isEqualTo("shipments, events");
     try (Connection connection = cluster.connectToGateway()) {
       Jdbc.execute(connection, "SELECT grouped FROM shipments; SELECT grouped FROM events");
     }
