@@ -1,7 +1,11 @@
 package dev.lockstep.core.move;
 
+import dev.lockstep.core.model.PartitionPhase;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When a {@link HostGroup} finishes, while a round of planning takes builds from it or adds some. A
@@ -14,10 +18,14 @@ final class GroupForecast {
 
   private final HostGroup group;
   private final double referenceRate;
-  private final double sourceRate;
+
   private final double targetRate;
   private final List<Build> incoming = new ArrayList<>();
-  private double localSeconds;
+
+  /** The time that the whole group would need for each of its own builds. */
+  private final Map<Build, Double> localSeconds = new LinkedHashMap<>();
+
+  private final double runningCount;
   private double readSeconds;
   private double targetSeconds;
   private double incomingSeconds;
@@ -33,15 +41,22 @@ final class GroupForecast {
     this.referenceRate = referenceRate;
     boolean measured = group.isMeasured(referenceRate);
     double remainingWork = group.getMaxRemainingWork();
-    sourceRate = group.computeMaxRecentRate(referenceRate);
+    double sourceRate = group.computeMaxRecentRate(referenceRate);
     double meanRate = measured ? group.getMeanRate() : 0;
     targetRate =
         meanRate == 0 && (remainingWork == 0 || !measured)
             ? referenceRate
             : Math.max(1, remainingWork == 0 ? meanRate : Math.min(meanRate, sourceRate));
     for (Build build : measured ? group.getBuilds() : List.<Build>of()) {
-      localSeconds += group.computeMinRemainingWork(build, referenceRate) / sourceRate;
+      if (build.phase() != PartitionPhase.READY) {
+        localSeconds.put(build, group.computeMinRemainingWork(build, referenceRate) / sourceRate);
+      }
     }
+    runningCount =
+        Math.clamp(
+            (double) group.getBuilds().stream().filter(Build::isRunning).count(),
+            1,
+            group.getConcurrency());
     targetSeconds = remainingWork / targetRate;
     availableBytes = group.getAvailableBytes() - remainingWork * bytesPerRow;
   }
@@ -56,7 +71,7 @@ final class GroupForecast {
 
   /** Returns the latest finish of a group that receives builds, and otherwise the earliest. */
   double getFinishSeconds() {
-    return incoming.isEmpty() ? localSeconds + readSeconds : targetSeconds;
+    return incoming.isEmpty() ? computeSourceFinish(null, readSeconds) : targetSeconds;
   }
 
   /** Returns how long this group works on the planned moves alone. */
@@ -69,7 +84,20 @@ final class GroupForecast {
   }
 
   double computeFinishWithout(Build build) {
-    return getFinishSeconds() - computeLocalSeconds(build) + computeReadSeconds(build);
+    return computeSourceFinish(build, readSeconds + computeReadSeconds(build));
+  }
+
+  /** A build does not become faster when the others leave. */
+  private double computeSourceFinish(@Nullable Build omitted, double addedSeconds) {
+    double sum = addedSeconds;
+    double maximum = 0;
+    for (Map.Entry<Build, Double> entry : localSeconds.entrySet()) {
+      if (!entry.getKey().equals(omitted)) {
+        sum += entry.getValue();
+        maximum = Math.max(maximum, entry.getValue());
+      }
+    }
+    return Math.max(sum, maximum * runningCount);
   }
 
   /** One build cannot use the whole group. */
@@ -78,7 +106,7 @@ final class GroupForecast {
   }
 
   void removeBuild(Build build) {
-    localSeconds -= computeLocalSeconds(build);
+    localSeconds.remove(build);
     readSeconds += computeReadSeconds(build);
   }
 
@@ -92,10 +120,6 @@ final class GroupForecast {
 
   private double computeLatency(Build build) {
     return build.rowCount() * group.getConcurrency() / targetRate;
-  }
-
-  private double computeLocalSeconds(Build build) {
-    return group.computeMinRemainingWork(build, referenceRate) / sourceRate;
   }
 
   /** The reads write nothing and can use any replica, so a slow disk does not delay them. */

@@ -32,7 +32,7 @@ final class HostGroup {
 
   private static final double OVERDUE_RATE_SHARE = 0.2;
 
-  /** A group that makes no progress counts as this share of the reference rate. */
+  /** A group that makes no progress counts as at most this share of the reference rate. */
   private static final double MIN_RATE_SHARE = 0.02;
 
   /** The processors that one build occupies, on its primary and in the replay. */
@@ -163,9 +163,14 @@ final class HostGroup {
       }
     }
     double provenRate = computeRate(Math.max(oldestPhaseSeconds, windowSeconds), unreportedWork);
+    // However little remains, a stalled group can need as long again as it has had.
+    double minRate =
+        Math.min(
+            MIN_RATE_SHARE * referenceRate,
+            Math.max(1, getMaxRemainingWork()) / Math.max(1, samples.getLast().activeSeconds()));
     return Math.max(
         computeRate(windowSeconds, creditedWork),
-        Math.clamp(provenRate, MIN_RATE_SHARE * referenceRate, OVERDUE_RATE_SHARE * referenceRate));
+        Math.clamp(provenRate, minRate, OVERDUE_RATE_SHARE * referenceRate));
   }
 
   private double computeRate(double windowSeconds, double addedWork) {

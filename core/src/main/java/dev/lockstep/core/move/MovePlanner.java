@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -47,10 +48,14 @@ public final class MovePlanner {
    */
   private static final double MAX_SPREAD_WORK_RATIO = 1.05;
 
+  /** An incoming partition occupies its size again as WAL and sort files. */
+  private static final double SPACE_RATIO = 2;
+
   private final List<ShardLoad> sources;
   private final List<ShardLoad> targets;
   private final Map<String, Double> hostWrites = new HashMap<>();
   private final Map<String, Double> hostBytes = new HashMap<>();
+  private final Map<String, Double> hostIncomingBytes = new HashMap<>();
   private final Map<Integer, Integer> moveCounts = new HashMap<>();
 
   private final List<ShardLoad> busyTargets = new ArrayList<>();
@@ -139,11 +144,15 @@ public final class MovePlanner {
               .toList();
       if (partition != null && !candidates.isEmpty()) {
         boolean isBusy = load.writesPerSecond() > MIN_BUSY_PARTITION_SHARE * totalWrites;
+        List<ShardLoad> spacious = avoidFullTargets(candidates, load);
         ShardLoad target =
             isBusy
-                ? selectTarget(candidates, hostWrites, load.writesPerSecond())
-                : selectTarget(
-                    avoidBusyTargets(candidates, load), hostBytes, (double) load.bytes());
+                ? selectTarget(spacious, hostWrites, load.writesPerSecond())
+                : selectTarget(avoidBusyTargets(spacious, load), hostBytes, (double) load.bytes());
+        target
+            .hosts()
+            .forEach(
+                host -> hostIncomingBytes.merge(host, SPACE_RATIO * load.bytes(), Double::sum));
         addLoad(
             target,
             load.writesPerSecond(),
@@ -158,6 +167,21 @@ public final class MovePlanner {
       }
     }
     return moves;
+  }
+
+  /**
+   * Returns the candidates that have space for {@code load}, or else the one with the most space.
+   */
+  private List<ShardLoad> avoidFullTargets(List<ShardLoad> candidates, PartitionLoad load) {
+    ToDoubleFunction<ShardLoad> space =
+        shard -> (double) shard.availableBytes() - getMaximum(hostIncomingBytes, shard);
+    List<ShardLoad> spacious =
+        candidates.stream()
+            .filter(shard -> space.applyAsDouble(shard) >= SPACE_RATIO * load.bytes())
+            .toList();
+    return spacious.isEmpty()
+        ? List.of(Collections.max(candidates, Comparator.comparingDouble(space)))
+        : spacious;
   }
 
   /**

@@ -191,7 +191,7 @@ final class SchedulingRound {
     double finishSeconds = source.getFinishSeconds();
     for (Build build : listCandidates(source)) {
       GroupForecast target =
-          isBusy(build) || source.computeFinishWithout(build) >= finishSeconds
+          isBusy(build) || source.computeFinishWithout(build) > finishSeconds
               ? null
               : findTarget(source, build).orElse(null);
       if (target != null && target.computeFinishWith(build) < finishSeconds) {

@@ -9,9 +9,16 @@ import java.util.Set;
  * @param hosts the machines of its replicas
  * @param processorCount that of the smallest of them
  * @param bytes the size of its partitions of the changed table
+ * @param availableBytes what the fullest of its hosts has left after the local builds, their WAL
+ *     and the reserve
  */
 public record ShardLoad(
-    int shardId, Set<String> hosts, int processorCount, double writesPerSecond, long bytes) {
+    int shardId,
+    Set<String> hosts,
+    int processorCount,
+    double writesPerSecond,
+    long bytes,
+    long availableBytes) {
   boolean sharesHost(ShardLoad other) {
     return !Collections.disjoint(hosts, other.hosts);
   }

@@ -48,6 +48,17 @@ class MovePlannerTest {
         .doesNotContain(0, 1, 2);
   }
 
+  /** Each partition needs 200 bytes on all hosts of its target. */
+  @Test
+  void hostsReceiveOnlyThePartitionsThatFitTheirDisks() {
+    Table table = createTable(createPartitions(6));
+
+    List<Move> moves =
+        createPlanner(54_000, 8, Strategy.COPY, 450).planMoves(table, createLoads(6));
+
+    assertThat(moves).hasSize(6).filteredOn(move -> move.targetShardId() >= 6).hasSize(2);
+  }
+
   /** The first and the last of 40 triples have 8 processors, the others 2. */
   @Test
   void quietPartitionsSpreadOverManySmallHosts() {
@@ -61,7 +72,8 @@ class MovePlannerTest {
                             Set.of("triple-" + shardId / 3),
                             shardId < 3 || shardId >= 117 ? 8 : 2,
                             shardId == 0 ? 54_000 : 10,
-                            1_700))
+                            1_700,
+                            Long.MAX_VALUE))
                 .toList(),
             Relocation.AUTO,
             Strategy.COPY);
@@ -101,6 +113,11 @@ class MovePlannerTest {
   /** Three triples of hosts have 8, 2 and {@code lastProcessorCount} processors. */
   private static MovePlanner createPlanner(
       double firstShardWrites, int lastProcessorCount, Strategy strategy) {
+    return createPlanner(firstShardWrites, lastProcessorCount, strategy, Long.MAX_VALUE);
+  }
+
+  private static MovePlanner createPlanner(
+      double firstShardWrites, int lastProcessorCount, Strategy strategy, long lastAvailableBytes) {
     List<Integer> processorCounts = List.of(8, 2, lastProcessorCount);
     return new MovePlanner(
         IntStream.range(0, 9)
@@ -111,7 +128,8 @@ class MovePlannerTest {
                         Set.of("triple-" + shardId / 3),
                         processorCounts.get(shardId / 3),
                         shardId == 0 ? firstShardWrites : 10,
-                        600))
+                        600,
+                        shardId < 6 ? Long.MAX_VALUE : lastAvailableBytes))
             .toList(),
         Relocation.AUTO,
         strategy);

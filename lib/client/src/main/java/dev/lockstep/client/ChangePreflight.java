@@ -195,7 +195,12 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
     }
     MovePreflight.Result moved =
         new MovePreflight(rpc, shards)
-            .planMoves(table, new MovePreflight.Result(plan, estimates), totalRates, relocation);
+            .planMoves(
+                table,
+                new MovePreflight.Result(plan, estimates),
+                totalRates,
+                sumDiskByNode(topology, estimates, freeBytes),
+                relocation);
     return new ChangePreview(
         table,
         moved.plan(),

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.client.ChangePreview.NodeDisk;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.SqlState;
@@ -24,9 +25,11 @@ import dev.lockstep.sql.SqlException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -58,20 +61,38 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
    * Under AUTO, partitions that cannot move are built where they are, and the plan states why.
    *
    * @param writeRates the writes per second, by shard id
+   * @param disks the demand of {@code local}
    */
   Result planMoves(
-      Table table, Result local, Map<Integer, Double> writeRates, Relocation relocation)
+      Table table,
+      Result local,
+      Map<Integer, Double> writeRates,
+      List<NodeDisk> disks,
+      Relocation relocation)
       throws InterruptedException {
+    boolean hasBusyShard =
+        writeRates.values().stream()
+            .anyMatch(rate -> rate >= MovePlanner.BUSY_WRITES_PER_PROCESSOR);
+    boolean schedulable = isSchedulable(table, local);
     if (relocation == Relocation.NEVER
         || (relocation == Relocation.AUTO
-            && (table.isAdopted()
-                || local.estimates().stream().allMatch(estimate -> estimate.extraBytes() == 0)
-                || writeRates.values().stream()
-                    .allMatch(rate -> rate < MovePlanner.BUSY_WRITES_PER_PROCESSOR)))) {
+            && !(canMove(table, local) && (hasBusyShard || schedulable)))) {
       return local;
     }
     try {
-      return addMoves(table, local, writeRates, relocation);
+      checkOwned(table);
+      Map<String, NodeHealth> health = checkReleases();
+      Result moved =
+          relocation == Relocation.ALWAYS || hasBusyShard
+              ? addMoves(
+                  table,
+                  local,
+                  readShardLoads(local.estimates(), writeRates, disks, health, relocation),
+                  relocation)
+              : local;
+      return schedulable && health.values().stream().allMatch(NodeHealth::supportsGroups)
+          ? new Result(moved.plan().withMoves(moved.plan().moves(), 1), moved.estimates())
+          : moved;
     } catch (IOException obstacle) {
       String reason = "no partition can move, because " + obstacle.getMessage();
       if (relocation == Relocation.ALWAYS) {
@@ -83,6 +104,35 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
           plan.withStrategy(plan.strategy(), plan.strategyReason() + "; " + reason),
           local.estimates());
     }
+  }
+
+  private static boolean canMove(Table table, Result local) {
+    return !table.isAdopted()
+        && local.estimates().stream().anyMatch(estimate -> estimate.extraBytes() > 0);
+  }
+
+  /**
+   * Returns whether the coordinator may add moves later. That requires a shard on other hosts, and
+   * a target cannot wait for the correction of a row.
+   */
+  private boolean isSchedulable(Table table, Result local) {
+    List<Set<String>> hostSets =
+        local.estimates().stream()
+            .map(estimate -> listHosts(estimate.shardId(), NodeConfig::host))
+            .toList();
+    return canMove(table, local)
+        && !requiresScan(table, local.plan())
+        && !local.plan().waitsOnInvalidRow()
+        && hostSets.stream().anyMatch(hosts -> Collections.disjoint(hosts, hostSets.getFirst()));
+  }
+
+  private Set<String> listHosts(int shardId, Function<NodeConfig, String> hostName) {
+    return rpc.getCluster().getReplicas(shardId).stream().map(hostName).collect(Collectors.toSet());
+  }
+
+  private static boolean requiresScan(Table table, ChangePlan plan) {
+    return table.definition().method() == PartitionMethod.HASH
+        && (plan.strategy() == Strategy.COPY || table.keyType() == KeyType.TEXT);
   }
 
   /** Returns the partitions of the shard that owns {@code partition}; none if it is adopted. */
@@ -160,19 +210,12 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
   }
 
   private Result addMoves(
-      Table table, Result local, Map<Integer, Double> writeRates, Relocation relocation)
+      Table table, Result local, List<ShardLoad> shardLoads, Relocation relocation)
       throws IOException, InterruptedException {
-    checkOwned(table);
-    if (relocation == Relocation.AUTO
-        && table.definition().method() == PartitionMethod.HASH
-        && (local.plan().strategy() == Strategy.COPY || table.keyType() == KeyType.TEXT)) {
+    if (relocation == Relocation.AUTO && requiresScan(table, local.plan())) {
       throw new IOException("its target would scan a hash partition while writers wait");
     }
-    MovePlanner planner =
-        new MovePlanner(
-            readShardLoads(local.estimates(), writeRates, relocation),
-            relocation,
-            local.plan().strategy());
+    MovePlanner planner = new MovePlanner(shardLoads, relocation, local.plan().strategy());
     List<Integer> sourceIds = planner.listSourceShardIds();
     if (sourceIds.isEmpty() && relocation == Relocation.ALWAYS) {
       throw new SqlException(
@@ -217,9 +260,17 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
   }
 
   private List<ShardLoad> readShardLoads(
-      List<ShardEstimate> estimates, Map<Integer, Double> writeRates, Relocation relocation)
-      throws IOException {
-    Map<String, NodeHealth> health = checkReleases();
+      List<ShardEstimate> estimates,
+      Map<Integer, Double> writeRates,
+      List<NodeDisk> disks,
+      Map<String, NodeHealth> health,
+      Relocation relocation) {
+    Map<String, Long> availableBytes =
+        disks.stream()
+            .collect(
+                Collectors.toMap(
+                    NodeDisk::node,
+                    disk -> disk.freeBytes() - disk.reserveBytes() - disk.extraBytes()));
     List<ShardLoad> loads = new ArrayList<>();
     for (ShardEstimate estimate : estimates) {
       if (rpc.getCluster().membership().getState(estimate.shardId()) != ShardState.ACTIVE) {
@@ -230,16 +281,20 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
           new ShardLoad(
               estimate.shardId(),
               // ALWAYS also applies to nodes that share one machine.
-              replicas.stream()
-                  .map(relocation == Relocation.ALWAYS ? NodeConfig::name : NodeConfig::host)
-                  .collect(Collectors.toSet()),
+              listHosts(
+                  estimate.shardId(),
+                  relocation == Relocation.ALWAYS ? NodeConfig::name : NodeConfig::host),
               replicas.stream()
                   .flatMap(node -> Stream.ofNullable(health.get(node.name())))
                   .mapToInt(NodeHealth::processorCount)
                   .min()
                   .orElse(1),
               writeRates.getOrDefault(estimate.shardId(), 0.0),
-              estimate.tableBytes()));
+              estimate.tableBytes(),
+              replicas.stream()
+                  .mapToLong(node -> availableBytes.getOrDefault(node.name(), Long.MAX_VALUE))
+                  .min()
+                  .orElseThrow()));
     }
     return loads;
   }

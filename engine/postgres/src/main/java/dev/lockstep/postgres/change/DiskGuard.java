@@ -58,7 +58,7 @@ public final class DiskGuard {
   private static final String QUERY_CHANGE_BYTES =
       """
       SELECT coalesce(sum(pg_total_relation_size(c.oid)), 0) FROM pg_class c
-      WHERE (relkind = 'r' AND relnamespace IN (SELECT oid FROM pg_namespace WHERE nspname IN (?, ?))
+      WHERE (relkind = 'r' AND relnamespace IN (SELECT oid FROM pg_namespace WHERE starts_with(nspname || '_', ? || '_') OR nspname = ?)
              OR relkind = 'i' AND starts_with(relname, ?))
         AND c.oid <> ALL (ARRAY(SELECT relation FROM pg_locks
                                 WHERE mode = 'AccessExclusiveLock' AND relation IS NOT NULL))
@@ -71,6 +71,8 @@ public final class DiskGuard {
       WHERE application_name = current_setting('application_name')
         AND query_start < now() - interval '400 ms' AND phase NOT LIKE 'waiting%'
       """;
+
+  private static final String WAIT_PREFIX = "disk space on ";
 
   private record Sample(long nanos, long freeBytes, long copiedBytes) {}
 
@@ -103,6 +105,11 @@ public final class DiskGuard {
     return Optional.ofNullable(lastWait)
         .filter(wait -> isWithin(wait.nanos(), WAIT_LIFETIME))
         .map(Wait::reason);
+  }
+
+  /** Returns whether {@code wait} is a result of {@link #findWait}. */
+  public static boolean describesShortage(@Nullable String wait) {
+    return wait != null && wait.startsWith(WAIT_PREFIX);
   }
 
   /** Waits until every disk has space for {@code requiredBytes} above the reserve. */
@@ -169,8 +176,9 @@ public final class DiskGuard {
       }
       reclaimWal(minFreeBytes);
       String reason =
-          "disk space on %s: %s are free, and %s are required, of which %s are reserved for client writes"
+          "%s%s: %s are free, and %s are required, of which %s are reserved for client writes"
               .formatted(
+                  WAIT_PREFIX,
                   environment.getFullestNodeName(),
                   formatBytes(freeBytes),
                   formatBytes(minFreeBytes),

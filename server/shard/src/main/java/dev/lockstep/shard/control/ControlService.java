@@ -8,6 +8,7 @@ import dev.lockstep.client.DryRunMethods;
 import dev.lockstep.client.MaintenanceMethods;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MoveMethods;
+import dev.lockstep.client.OfferMethods;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.core.participant.BlockedOperation;
@@ -102,6 +103,9 @@ public final class ControlService implements PrimaryLifecycle {
     server.register(
         MoveMethods.MEASURE_PARTITIONS,
         shardId -> getPrimary(shardId).getPreflight().measurePartitions());
+    server.register(
+        OfferMethods.OFFER_PARTITIONS,
+        request -> getPrimary(request.shardId()).getPreflight().offerPartitions(request));
     server.register(
         MoveMethods.CHECK_MOVES,
         request -> getPrimary(request.shardId()).getPreflight().checkMoves(request));

@@ -21,6 +21,7 @@ import dev.lockstep.postgres.change.move.MoveTargetChange;
 import dev.lockstep.postgres.state.StoredState;
 import java.sql.SQLException;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The in-memory state of a change from its Begin to the end of its cleanup. Thread-safe. */
@@ -30,6 +31,8 @@ final class LocalChange {
 
   private final ChangeEngine engine;
   private final ChangeExecution execution;
+  private final BuildLoadMonitor loadMonitor;
+  private final int openedRevision;
   private volatile ShardChange record;
   private volatile StoredState.StoredChange stored;
   private volatile @Nullable LeasedView sourceVersionLease;
@@ -42,7 +45,12 @@ final class LocalChange {
   /** Initially true, because an earlier primary of a prepared source may have handed off. */
   private volatile boolean handedOff = true;
 
-  LocalChange(ShardChange record, ChangeEngine engine, PeerServers peers, StoredState state)
+  LocalChange(
+      ShardChange record,
+      ChangeEngine engine,
+      PeerServers peers,
+      BuildLoadMonitor.Factory loadMonitors,
+      StoredState state)
       throws SQLException {
     this.engine = engine;
     this.record = record;
@@ -50,10 +58,48 @@ final class LocalChange {
     Intent intent = Objects.requireNonNull(record.intent());
     StoredState.StoredTable table = state.tables().get(intent.tableId());
     this.execution =
-        intent.plan().isTarget(intent.shardId())
+        intent.plan().isTarget(intent.shardId()) || intent.plan().isScheduled()
             ? engine.openTargetChange(intent, peers)
             : engine.openChange(
                 intent.withShardPlan(), table == null ? null : table.adoptedNamespace());
+    this.openedRevision = intent.plan().moveRevision();
+    this.loadMonitor =
+        loadMonitors.createMonitor(
+            intent, execution::getProgress, () -> stored.phase() == ShardPhase.COPYING);
+  }
+
+  /** Returns whether a Begin would create the objects of the moves in {@code latest}. */
+  boolean isOpenedWith(ShardChange latest) {
+    return openedRevision == getMoveRevision(latest);
+  }
+
+  /** Starts or resumes the background work. Idempotent. */
+  void startBuild() {
+    execution.setControls(record.controls());
+    execution.startBuild();
+    loadMonitor.startSampling();
+  }
+
+  boolean isSource() {
+    return getIntent().plan().isSource(getIntent().shardId());
+  }
+
+  /** Requires {@link #isSource}. */
+  MoveSourceChange getSource() {
+    return (MoveSourceChange)
+        (execution instanceof MoveTargetChange target ? target.getDelegate() : execution);
+  }
+
+  Optional<MoveTargetChange> findTarget() {
+    return execution instanceof MoveTargetChange target
+            && getIntent().plan().isTarget(getIntent().shardId())
+        ? Optional.of(target)
+        : Optional.empty();
+  }
+
+  void close() {
+    loadMonitor.close();
+    execution.close();
   }
 
   ChangeExecution getExecution() {
@@ -77,7 +123,9 @@ final class LocalChange {
     return stored;
   }
 
+  /** The added moves start first, so that no report has their revision without their builds. */
   void setStoredChange(StoredState.StoredChange change) {
+    execution.startMoves(Objects.requireNonNull(change.record().intent()).plan());
     stored = change;
   }
 
@@ -93,11 +141,11 @@ final class LocalChange {
         current.record().voteAttempt(),
         coveredByView,
         isHandedOff(),
-        getMoveRevision(current));
+        getMoveRevision(current.record()));
   }
 
-  private static int getMoveRevision(StoredState.StoredChange change) {
-    return Objects.requireNonNull(change.record().intent()).plan().moveRevision();
+  private static int getMoveRevision(ShardChange change) {
+    return Objects.requireNonNull(change.intent()).plan().moveRevision();
   }
 
   ShardPhase getPhase() {
@@ -144,7 +192,7 @@ final class LocalChange {
 
   /** See {@link ObservedChange#handedOff}. */
   boolean isHandedOff() {
-    return execution instanceof MoveSourceChange && isPrepared() && handedOff;
+    return isSource() && isPrepared() && handedOff;
   }
 
   boolean isCommitted() {
@@ -180,15 +228,17 @@ final class LocalChange {
   void observeView(LeasedView leased) {
     ShardChange latest = leased.view().findChange(record.changeId()).orElse(null);
     if (latest != null && latest.intent() != null) {
-      record = latest;
-      execution.setControls(latest.controls());
-      if (execution instanceof MoveTargetChange target) {
-        target.updateMoves(getIntent().plan());
-      }
+      setRecord(latest);
     }
     if (Participant.renewsSourceVersionLease(record.changeId(), leased.view())) {
       sourceVersionLease = leased;
     }
+  }
+
+  void setRecord(ShardChange latest) {
+    record = latest;
+    execution.setControls(latest.controls());
+    findTarget().ifPresent(target -> target.updateMoves(getIntent().plan()));
   }
 
   boolean holdsSourceVersionLease() {
@@ -217,14 +267,19 @@ final class LocalChange {
         failure != null && votesNo
             ? AbortReasons.formatReason(failure.message(), failure.sqlState())
             : null,
-        operationDelay != null ? operationDelay : progress.waitingFor(),
+        Optional.ofNullable(operationDelay)
+            .or(() -> Optional.ofNullable(progress.waitingFor()))
+            .or(loadMonitor::describeHotRows)
+            .orElse(null),
         intent.listBuiltPartitions().stream()
             .map(partition -> describePartition(partition, progress))
             .toList(),
         execution.requiresDrain(),
         current.record().voteAttempt(),
         progress.listInvalidRows(),
-        engine.findIsolationProblem().orElse(null));
+        engine.findIsolationProblem().orElse(null),
+        getMoveRevision(current.record()),
+        loadMonitor.getLoad());
   }
 
   private static PartitionProgress describePartition(Partition partition, BuildProgress progress) {

@@ -29,6 +29,7 @@ final class LocalState {
   private final StateStore store;
   private final ChangeEngine engine;
   private final PeerServers peers;
+  private final BuildLoadMonitor.Factory loadMonitors;
 
   private final Object progressMonitor = new Object();
   private final Map<String, LocalChange> changes = new ConcurrentHashMap<>();
@@ -37,8 +38,14 @@ final class LocalState {
   private volatile StoredState stored;
   private volatile List<String> liveNamespaces = List.of();
 
-  LocalState(int shardId, StateStore store, ChangeEngine engine, PeerServers peers)
+  LocalState(
+      int shardId,
+      StateStore store,
+      ChangeEngine engine,
+      PeerServers peers,
+      BuildLoadMonitor.Factory loadMonitors)
       throws SQLException {
+    this.loadMonitors = loadMonitors;
     this.peers = peers;
     this.store = store;
     this.engine = engine;
@@ -105,24 +112,29 @@ final class LocalState {
   synchronized LocalChange openChange(ShardChange record) throws SQLException {
     LocalChange change = changes.get(record.changeId());
     if (change == null) {
-      change = new LocalChange(record, engine, peers, stored);
+      change = new LocalChange(record, engine, peers, loadMonitors, stored);
       changes.put(record.changeId(), change);
     }
     return change;
   }
 
-  /** Discards the in-memory state of {@code change}, as a restart would. */
-  synchronized LocalChange reopenChange(LocalChange change) throws SQLException {
-    LocalChange successor = new LocalChange(change.getRecord(), engine, peers, stored);
+  /**
+   * Discards the in-memory state of {@code change}, as a restart would. The objects that exist are
+   * those of {@code record}.
+   */
+  synchronized LocalChange reopenChange(LocalChange change, ShardChange record)
+      throws SQLException {
+    LocalChange successor = new LocalChange(record, engine, peers, loadMonitors, stored);
     successor.setStoredChange(change.getStoredChange());
-    change.getExecution().close();
+    successor.setRecord(change.getRecord());
+    change.close();
     changes.put(change.getRecord().changeId(), successor);
     return successor;
   }
 
   void closeChange(LocalChange change) {
     changes.remove(change.getRecord().changeId());
-    change.getExecution().close();
+    change.close();
   }
 
   ShardPhase readPhase(String changeId) throws SQLException {

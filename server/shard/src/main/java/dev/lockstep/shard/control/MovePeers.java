@@ -20,7 +20,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** A primary's access to the other shards of a move, and to the metadata. Thread-safe. */
 final class MovePeers implements PeerServers, AutoCloseable {
@@ -101,6 +103,13 @@ final class MovePeers implements PeerServers, AutoCloseable {
 
   void requestFailover(String reason) {
     primary.replication().requestFailover(reason);
+  }
+
+  /** Returns the machines of this shard's replicas. */
+  Set<String> listOwnHosts() {
+    return node.cluster().getReplicas(primary.shardId()).stream()
+        .map(NodeConfig::host)
+        .collect(Collectors.toSet());
   }
 
   ShardClient getShards() {

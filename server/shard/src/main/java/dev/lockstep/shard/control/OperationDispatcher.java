@@ -137,8 +137,7 @@ final class OperationDispatcher implements AutoCloseable {
   private void startBuilds() {
     for (LocalChange change : state.getChanges()) {
       if (change.isRunning()) {
-        change.getExecution().setControls(change.getRecord().controls());
-        change.getExecution().startBuild();
+        change.startBuild();
       }
     }
   }

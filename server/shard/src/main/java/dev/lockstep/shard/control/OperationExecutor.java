@@ -1,5 +1,7 @@
 package dev.lockstep.shard.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.AbortReasons;
@@ -92,7 +94,7 @@ record OperationExecutor(
     try {
       String digest = store.callWithConnection(SharedObjects::readRoutineDigest);
       if (change.isRetryDue(digest)) {
-        state.reopenChange(change).setRoutineDigest(digest);
+        state.reopenChange(change, change.getStoredChange().record()).setRoutineDigest(digest);
       }
     } catch (SQLException failure) {
       LOG.debug("shard={} cannot reopen a change; its next attempt does", shardId, failure);
@@ -155,9 +157,12 @@ record OperationExecutor(
       return;
     }
     LocalChange change = state.openChange(record);
+    if (operation.action() == ShardAction.BEGIN && !change.isOpenedWith(record)) {
+      change = state.reopenChange(change, record);
+    }
     if (change.isCommitted()
         && operation.action().precedesVote()
-        && change.getIntent().plan().isTarget(shardId)) {
+        && !change.getIntent().plan().listIncomingMoves(shardId).isEmpty()) {
       throw new SQLException(
           "the shard has lost the partitions that this change moved to it: restore the table from a"
               + " backup",
@@ -173,6 +178,7 @@ record OperationExecutor(
     ChangeExecution execution = change.getExecution();
     switch (operation.action()) {
       case BEGIN -> execution.begin(hook);
+      case REVISE_MOVES -> execution.reviseMoves(requireNonNull(record.intent()).plan(), hook);
       case DRAIN -> execution.drainSnapshots(hook);
       case PREPARE -> {
         change.setHandedOff(false);

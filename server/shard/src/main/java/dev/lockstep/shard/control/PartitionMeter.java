@@ -52,10 +52,6 @@ final class PartitionMeter {
       """
           .formatted(WRITE_COUNT, FROM_PARTITIONS);
 
-  /** Takes no lock on a partition. */
-  private static final String QUERY_WRITE_COUNTS =
-      "SELECT relation::bigint, " + WRITE_COUNT + FROM_PARTITIONS;
-
   /** The write counts at {@code timeNanos}, by object id. A swap replaces the ids. */
   private record Baseline(long timeNanos, Map<Long, Long> writeCounts) {
     Duration getAge() {
@@ -69,7 +65,18 @@ final class PartitionMeter {
       long bytes,
       long writeCount,
       List<String> indexNamePairs,
-      List<ColumnSetting> columnSettings) {}
+      List<ColumnSetting> columnSettings) {
+    PartitionLoad createLoad(double writesPerSecond) {
+      return new PartitionLoad(
+          partitionId,
+          bytes,
+          writesPerSecond,
+          indexNamePairs.stream()
+              .gather(Gatherers.windowFixed(2))
+              .collect(Collectors.toMap(List::getFirst, List::getLast)),
+          columnSettings);
+    }
+  }
 
   private final ConnectionSource source;
   private final AtomicReference<@Nullable Baseline> pendingBaseline = new AtomicReference<>();
@@ -93,19 +100,34 @@ final class PartitionMeter {
       return readSamples(connection).stream()
           .map(
               sample ->
-                  new PartitionLoad(
-                      sample.partitionId(),
-                      sample.bytes(),
+                  sample.createLoad(
                       Math.max(
                               0,
                               sample.writeCount()
                                   - baseline.writeCounts().getOrDefault(sample.oid(), 0L))
-                          / seconds,
-                      sample.indexNamePairs().stream()
-                          .gather(Gatherers.windowFixed(2))
-                          .collect(Collectors.toMap(List::getFirst, List::getLast)),
-                      sample.columnSettings()))
+                          / seconds))
           .toList();
+    }
+  }
+
+  /** Returns the rows written to each partition, by id. It takes no lock. */
+  static Map<Long, Long> readWriteCounts(Connection connection) throws SQLException {
+    return readCounts(connection, "partition_id");
+  }
+
+  private static Map<Long, Long> readCounts(Connection connection, String key) throws SQLException {
+    return Jdbc.queryList(
+            connection,
+            "SELECT " + key + ", " + WRITE_COUNT + FROM_PARTITIONS,
+            row -> Map.entry(row.getLong(1), row.getLong(2)))
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  /** Describes every partition at once, without its write rate. */
+  List<PartitionLoad> describePartitions() throws SQLException {
+    try (Connection connection = source.openConnection()) {
+      return readSamples(connection).stream().map(sample -> sample.createLoad(0)).toList();
     }
   }
 
@@ -120,12 +142,7 @@ final class PartitionMeter {
   }
 
   private static Baseline readBaseline(Connection connection) throws SQLException {
-    return new Baseline(
-        System.nanoTime(),
-        Jdbc.queryList(
-                connection, QUERY_WRITE_COUNTS, row -> Map.entry(row.getLong(1), row.getLong(2)))
-            .stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    return new Baseline(System.nanoTime(), readCounts(connection, "relation::bigint"));
   }
 
   private static List<Sample> readSamples(Connection connection) throws SQLException {

@@ -1,7 +1,10 @@
 package dev.lockstep.shard.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.client.DryRunMethods;
 import dev.lockstep.client.MoveMethods;
+import dev.lockstep.client.OfferMethods;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.client.ShardMethods.EstimateRequest;
 import dev.lockstep.client.ShardMethods.EstimateResult;
@@ -15,17 +18,24 @@ import dev.lockstep.client.ShardMethods.ValidateResult;
 import dev.lockstep.client.ShardMethods.Validated;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.PartitionKey;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.check.SubpartitionCheck;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.postgres.table.TableValidator;
+import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.sql.SqlException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** Answers the requests that validate DDL without effect. Thread-safe. */
@@ -102,15 +112,54 @@ record PreflightHandler(
 
   MoveMethods.MoveCheck checkMoves(EstimateRequest request)
       throws SQLException, InterruptedException {
+    return checkMoves(
+        request.tableId(), request.plan(), request.plan().listOutgoingMoves(request.shardId()));
+  }
+
+  private MoveMethods.MoveCheck checkMoves(long tableId, ChangePlan plan, List<Move> moves)
+      throws SQLException, InterruptedException {
     try {
-      engine.checkMoves(
-          getLayout(resolveTable(request.tableId(), 0)),
-          request.plan(),
-          request.plan().listMoves(request.shardId()));
+      engine.checkMoves(getLayout(resolveTable(tableId, 0)), plan, moves);
       return new MoveMethods.MoveCheck(null);
     } catch (SQLException failure) {
       return new MoveMethods.MoveCheck(convertToRefusal(failure));
     }
+  }
+
+  /** See {@link OfferMethods#OFFER_PARTITIONS}. */
+  MoveMethods.PartitionLoads offerPartitions(OfferMethods.OfferRequest request)
+      throws SQLException, InterruptedException {
+    Intent intent =
+        state
+            .findChange(request.changeId())
+            .orElseThrow(
+                () ->
+                    new RequestDeclinedException("change " + request.changeId() + " has not begun"))
+            .getIntent();
+    Table table =
+        state.getCatalogObserver().getNewestCatalog().findTable(intent.tableId()).orElseThrow();
+    Map<PartitionLoad, Move> offers = new LinkedHashMap<>();
+    for (PartitionLoad load : meter.describePartitions()) {
+      table.partitions().stream()
+          .filter(partition -> partition.partitionId() == load.partitionId())
+          .filter(partition -> request.partitionIds().contains(partition.partitionId()))
+          .forEach(
+              partition ->
+                  offers.put(load, load.createMove(partition, table.keyType(), request.shardId())));
+    }
+    if (!areMovable(intent, List.copyOf(offers.values()))) {
+      for (PartitionLoad load : List.copyOf(offers.keySet())) {
+        if (!areMovable(intent, List.of(requireNonNull(offers.get(load))))) {
+          offers.remove(load);
+        }
+      }
+    }
+    return new MoveMethods.PartitionLoads(List.copyOf(offers.keySet()));
+  }
+
+  private boolean areMovable(Intent intent, List<Move> moves)
+      throws SQLException, InterruptedException {
+    return checkMoves(intent.tableId(), intent.plan(), moves).refusal() == null;
   }
 
   ValidateResult validateTable(ValidateRequest request) throws SQLException {

@@ -10,7 +10,6 @@ import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.core.participant.OperationScheduler;
 import dev.lockstep.postgres.change.AutovacuumCanceller;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
-import dev.lockstep.postgres.change.move.MoveTargetChange;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
@@ -75,7 +74,13 @@ final class ShardPrimary implements AutoCloseable {
     repairGate.refreshState();
     ChangeEngine engine = new ChangeEngine(environment);
     this.store = store;
-    state = new LocalState(primary.shardId(), store, engine, peers);
+    state =
+        new LocalState(
+            primary.shardId(),
+            store,
+            engine,
+            peers,
+            new BuildLoadMonitor.Factory(environment, store, peers::listOwnHosts));
     views = new ViewReader(metadata, primary, state);
     leaseRenewal =
         new PeriodicTask(name + " lease renewal", RENEWAL_INTERVAL, this::renewLeaseIfDue);
@@ -218,12 +223,15 @@ final class ShardPrimary implements AutoCloseable {
     LocalChange change = state.findChange(request.changeId()).orElse(null);
     if (change == null
         || !change.hasVoted(request.voteAttempt())
-        || !(change.getExecution() instanceof MoveTargetChange target)) {
+        || change.findTarget().isEmpty()) {
       throw new RequestDeclinedException(
           "shard %d has not voted as a target".formatted(request.shardId()));
     }
     watcher.startWatching(request.changeId());
-    target.drainSource(request.sourceShardId(), request.serverRun(), request.last());
+    change
+        .findTarget()
+        .get()
+        .drainSource(request.sourceShardId(), request.serverRun(), request.last());
     return true;
   }
 
@@ -270,7 +278,7 @@ final class ShardPrimary implements AutoCloseable {
   private void warmUpTarget(LocalChange change) {
     StoredTable table = state.getStored().tables().get(change.getIntent().tableId());
     if (table != null
-        && change.getExecution() instanceof MoveTargetChange
+        && change.findTarget().isPresent()
         && !change.isPrepared()
         && !change.isCommitted()) {
       var _ = dataService.startWarmUp(Sql.qualifyName(table.getNamespace(), table.name()));
@@ -291,7 +299,7 @@ final class ShardPrimary implements AutoCloseable {
       dropConfirmation.close();
       dispatcher.close();
     } finally {
-      state.getChanges().forEach(change -> change.getExecution().close());
+      state.getChanges().forEach(LocalChange::close);
     }
   }
 }

@@ -39,9 +39,8 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
 
   /** Returns the other shards that receive partitions, that of the busiest one first. */
   static List<Integer> listTargetIds(Intent intent) {
-    return intent.plan().listMoves(intent.shardId()).stream()
+    return intent.plan().listOutgoingMoves(intent.shardId()).stream()
         .map(Move::targetShardId)
-        .filter(targetId -> targetId != intent.shardId())
         .distinct()
         .toList();
   }

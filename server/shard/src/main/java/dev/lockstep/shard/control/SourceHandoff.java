@@ -109,7 +109,7 @@ record SourceHandoff(
   void handOffPartitions(
       LocalChange change, int voteAttempt, TransactionHook hook, SwapGate tableGate)
       throws SQLException, InterruptedException {
-    MoveSourceChange source = (MoveSourceChange) change.getExecution();
+    MoveSourceChange source = change.getSource();
     String changeId = change.getRecord().changeId();
     Thread watchdog = Thread.startVirtualThread(this::requestFailoverAfterTimeout);
     try (RetainedGate gate = new RetainedGate(tableGate)) {

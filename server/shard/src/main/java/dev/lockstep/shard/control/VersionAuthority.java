@@ -6,7 +6,6 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.DropRecord;
 import dev.lockstep.core.participant.VersionGate;
 import dev.lockstep.postgres.change.TableMasks;
-import dev.lockstep.postgres.change.move.MoveSourceChange;
 import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.shard.backend.ServingAuthority;
@@ -131,7 +130,7 @@ record VersionAuthority(
         .anyMatch(
             change ->
                 change.getIntent().tableId() == tableId
-                    && change.getExecution() instanceof MoveSourceChange
+                    && change.isSource()
                     && !change.isCommitted());
   }
 

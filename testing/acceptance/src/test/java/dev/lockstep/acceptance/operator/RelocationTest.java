@@ -1,14 +1,11 @@
 package dev.lockstep.acceptance.operator;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.cluster.SqlEndpoint;
-import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ChangeState;
-import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
@@ -17,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,10 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,17 +29,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes that build partitions on other shards, through the command line. */
-class RelocationTest {
-  private static OperatorFixture fixture;
-
+class RelocationTest extends RelocationTestBase {
   @BeforeAll
   static void startCluster() throws Exception {
     fixture = OperatorFixture.startCluster(3);
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    fixture.close();
   }
 
   @ParameterizedTest
@@ -316,100 +302,8 @@ class RelocationTest {
         .contains("modifies the values or the column order of the primary key");
   }
 
-  /**
-   * The table has a dropped column, a renamed one, a sequence, a second unique key and large
-   * values.
-   */
-  private static void createTable(String table) throws SQLException {
-    try (Connection connection = fixture.cluster().connectToGateway()) {
-      Jdbc.execute(
-          connection,
-          "CREATE TABLE %s (day int, unused int, id int, amount int, position serial, note text, PRIMARY KEY (id, day), UNIQUE (position, day)) PARTITION BY RANGE (day)"
-              .formatted(table));
-      for (int day = 0; day < ModelWriter.DAY_COUNT; day++) {
-        Jdbc.execute(
-            connection,
-            "CREATE TABLE %1$s_%2$d PARTITION OF %1$s FOR VALUES FROM (%2$d) TO (%3$d)"
-                .formatted(table, day, day + 1));
-      }
-      Jdbc.execute(
-          connection,
-          "BEGIN; ALTER TABLE %1$s DROP unused; ALTER TABLE %1$s RENAME position TO number; COMMIT"
-              .formatted(table));
-      Jdbc.execute(
-          connection,
-          IntStream.rangeClosed(1, 3_000)
-              .mapToObj(
-                  id ->
-                      "(%d, %d, %d, '%s')"
-                          .formatted(
-                              id % ModelWriter.DAY_COUNT,
-                              -id,
-                              id,
-                              new Random(id)
-                                  .longs(id <= 12 ? 1_000 : 1)
-                                  .mapToObj(Long::toHexString)
-                                  .collect(joining())))
-              .collect(
-                  joining(", ", "INSERT INTO " + table + " (day, id, amount, note) VALUES ", "")));
-    }
-  }
-
-  private static List<ModelWriter> startWriters(String table) {
-    List<ModelWriter> writers =
-        LongStream.rangeClosed(1, 4)
-            .mapToObj(index -> new ModelWriter(fixture.cluster(), table, index * 10_000_000))
-            .toList();
-    writers.forEach(ModelWriter::waitForWrites);
-    return writers;
-  }
-
-  private static void assertWritesStored(String table, List<ModelWriter> writers) throws Exception {
-    writers.forEach(ModelWriter::waitForWrites);
-    List<String> expectedRows = new ArrayList<>();
-    for (ModelWriter writer : writers) {
-      expectedRows.addAll(writer.stopWriting());
-    }
-    assertThat(
-            queryGateway("SELECT id || '=' || amount FROM " + table + " WHERE id > 0 ORDER BY id"))
-        .isEqualTo(expectedRows);
-  }
-
   private static void submitPostponed(String changeId, String ddl) throws Exception {
     fixture.submitCopy(changeId, ddl, "--relocate=always", "--postpone");
     fixture.waitUntilBlockedOn(changeId, "the cutover command");
-  }
-
-  private static List<Move> readMoves(String changeId) {
-    return fixture
-        .cluster()
-        .getConnection()
-        .metadata()
-        .query(new Query.GetChange(changeId))
-        .findFirst()
-        .orElseThrow()
-        .plan()
-        .moves();
-  }
-
-  private static List<Partition> readPartitions(String table) {
-    return fixture
-        .cluster()
-        .getConnection()
-        .metadata()
-        .query(new Query.GetCatalog())
-        .findTable(table)
-        .orElseThrow()
-        .partitions();
-  }
-
-  private static List<String> queryGateway(String sql) throws SQLException {
-    try (Connection connection = fixture.cluster().connectToGateway()) {
-      return Jdbc.queryList(connection, sql, row -> row.getString(1));
-    }
-  }
-
-  private static void waitUntilVerified(String table) {
-    OperatorFixture.POLLING.untilAsserted(() -> fixture.runCli(0, "verify", table));
   }
 }

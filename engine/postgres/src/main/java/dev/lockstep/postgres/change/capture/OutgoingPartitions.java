@@ -50,10 +50,6 @@ public final class OutgoingPartitions {
     return plan.moves().stream().map(move -> move.partition().name()).toList();
   }
 
-  public static List<String> listMovedNames(Intent intent) {
-    return intent.plan().moves().stream().map(move -> move.partition().name()).toList();
-  }
-
   /** Returns the latest move of each partition. */
   public List<Move> readMoves(Connection connection) throws SQLException {
     if (!isSource()) {

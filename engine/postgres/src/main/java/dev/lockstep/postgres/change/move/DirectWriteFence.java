@@ -23,7 +23,7 @@ record DirectWriteFence(TableLayout layout) {
   /** Returns the statements that create the trigger. {@link #allowWrites} must precede them. */
   String buildTriggerScript(PartitionTables partition) {
     return """
-    CREATE TRIGGER %1$s AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW
+    CREATE OR REPLACE TRIGGER %1$s AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW
       WHEN (SESSION_USER IN (%3$s, %4$s)) EXECUTE FUNCTION %5$s();
     ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$s
     """

@@ -1,8 +1,9 @@
 package dev.lockstep.postgres.change.move;
 
 import dev.lockstep.core.SqlState;
-import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
@@ -11,6 +12,7 @@ import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.DiskGuard;
+import dev.lockstep.postgres.change.ForwardingChange;
 import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.ShardEnvironment;
@@ -32,13 +34,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Captures the writes to the partitions that move to other shards, for their targets. The local
  * change omits them, and its swap retires them.
  */
-public final class MoveSourceChange implements ChangeExecution {
+public final class MoveSourceChange extends ForwardingChange {
 
   /** Leaves half of the handoff's time to the drain, even if a reader has just begun. */
   private static final LockPolicy READER_POLICY =
@@ -48,17 +52,24 @@ public final class MoveSourceChange implements ChangeExecution {
           Duration.ZERO,
           Duration.ZERO);
 
+  /** {@code hasLog} is true if a local build or another move has started the capture. */
+  private record Capture(Move move, PartitionTables partition, boolean hasLog) {}
+
   private final ChangeExecution local;
   private final ChangeConnections connections;
   private final DiskGuard diskGuard;
   private final WriterLocks locks;
   private final Intent intent;
   private final TableLayout layout;
+
+  /** Those that the local change has released durably. */
   private final OutgoingPartitions outgoing;
+
   private final DirectWriteFence fence;
   private final BuildFailures failures;
   private final AtomicBoolean started = new AtomicBoolean();
   private final Thread captureThread;
+  private final Semaphore revisions = new Semaphore(0);
 
   public MoveSourceChange(
       ChangeExecution local,
@@ -78,17 +89,32 @@ public final class MoveSourceChange implements ChangeExecution {
     this.captureThread =
         Thread.ofVirtual()
             .name("capture-" + layout.workNamespace())
-            .unstarted(
-                () -> {
-                  failures.runWithRetries(this::capturePartitions);
-                  failures.runWithRetries(this::guardDisk);
-                });
+            .unstarted(() -> failures.runWithRetries(this::followMoves));
   }
 
-  /** The logs grow while a target waits. */
-  private void guardDisk() throws SQLException, InterruptedException {
+  @Override
+  public ChangeExecution getDelegate() {
+    return local;
+  }
+
+  @Override
+  public void startMoves(ChangePlan storedPlan) {
+    if (storedPlan.moveRevision() > outgoing.getPlan().moveRevision()) {
+      outgoing.setPlan(storedPlan);
+      revisions.release();
+    }
+  }
+
+  private void followMoves() throws SQLException, InterruptedException {
+    while (!outgoing.isSource()) {
+      revisions.acquire();
+    }
+    capturePartitions();
     while (failures.getPermanentFailure() == null) {
-      Thread.sleep(Duration.ofSeconds(1));
+      if (revisions.tryAcquire(1, TimeUnit.SECONDS)) {
+        capturePartitions();
+      }
+      // The logs grow while a target waits.
       diskGuard.checkReserve();
     }
   }
@@ -101,13 +127,18 @@ public final class MoveSourceChange implements ChangeExecution {
     locks.runTransaction(
         new WriterLocks.LockedTransaction(
             layout.getLiveTable(),
-            local instanceof PlacementChange placement ? placement.getLockMode() : "SHARE",
+            detaches() ? "ACCESS EXCLUSIVE" : "SHARE",
             Durability.ASYNCHRONOUS,
             fence::refuseWrites,
             this::checkCapture,
             _ -> {}),
-        local instanceof PlacementChange ? READER_POLICY : LockPolicy.terminateAfter(Duration.ZERO),
+        detaches() ? READER_POLICY : LockPolicy.terminateAfter(Duration.ZERO),
         gate);
+  }
+
+  /** DETACH waits for every query. The handoff ends them, so that none can delay the swap. */
+  private boolean detaches() {
+    return local instanceof PlacementChange || local.excludesReaders();
   }
 
   /** Identifies this run of the server, from which the targets must drain. */
@@ -138,7 +169,7 @@ public final class MoveSourceChange implements ChangeExecution {
 
   @Override
   public void begin(TransactionHook hook) throws SQLException, InterruptedException {
-    local.begin(hook.andThen(this::checkMovable));
+    local.begin(outgoing.isSource() ? hook.andThen(this::checkMovable) : hook);
   }
 
   @Override
@@ -155,13 +186,13 @@ public final class MoveSourceChange implements ChangeExecution {
             connections.callWithConnection(
                 connection -> TableIndexes.readKeyColumns(connection, layout.getLiveTable())));
     try {
-      List<PartitionTables> partitions = connections.callWithConnection(this::listUncaptured);
-      if (connections.callWithConnection(connection -> isWholeTable(connection, partitions))) {
+      List<Capture> captures = connections.callWithConnection(this::listMissingCaptures);
+      if (connections.callWithConnection(connection -> isWholeTable(connection, captures))) {
         // A lock on any partition stops all batches, and a new trigger invalidates all their plans.
-        startCapture(triggers, layout.getLiveTable(), partitions);
+        startCapture(triggers, layout.getLiveTable(), captures);
       } else {
-        for (PartitionTables partition : partitions) {
-          startCapture(triggers, partition.getLiveTable(), List.of(partition));
+        for (Capture capture : captures) {
+          startCapture(triggers, capture.partition().getLiveTable(), List.of(capture));
         }
       }
     } catch (SQLException failure) {
@@ -172,31 +203,40 @@ public final class MoveSourceChange implements ChangeExecution {
     }
   }
 
-  private List<PartitionTables> listUncaptured(Connection connection) throws SQLException {
-    List<PartitionTables> partitions = new ArrayList<>();
+  private List<Capture> listMissingCaptures(Connection connection) throws SQLException {
+    List<Move> moves = outgoing.readMoves(connection);
+    List<Capture> captures = new ArrayList<>();
     for (PartitionTables partition : outgoing.readTables(connection)) {
-      if (!new Watermark(partition).hasSequence(connection)) {
-        partitions.add(partition);
+      boolean hasLog = new Watermark(partition).hasSequence(connection);
+      for (Move move : moves) {
+        if (move.partition().name().equals(partition.name())
+            && !(hasLog && getOwnership().isOwner(connection, move))) {
+          captures.add(new Capture(move, partition, hasLog));
+        }
       }
     }
-    return partitions;
+    return captures;
+  }
+
+  private CaptureOwnership getOwnership() {
+    return new CaptureOwnership(layout, outgoing.getPlan());
   }
 
   /** A lock on the whole table would also wait for the builds of the partitions that stay. */
-  private boolean isWholeTable(Connection connection, List<PartitionTables> partitions)
-      throws SQLException {
-    return partitions.size() > 1
-        && partitions.size() == CatalogRecords.readPartitions(connection, intent.tableId()).size();
+  private boolean isWholeTable(Connection connection, List<Capture> captures) throws SQLException {
+    return captures.size() > 1
+        && captures.size() == CatalogRecords.readPartitions(connection, intent.tableId()).size();
   }
 
   /** No insert is logged until the target raises the watermark. */
-  private void startCapture(
-      CaptureTriggers triggers, String lockedTable, List<PartitionTables> partitions)
+  private void startCapture(CaptureTriggers triggers, String lockedTable, List<Capture> captures)
       throws SQLException, InterruptedException {
     List<String> statements = new ArrayList<>();
-    for (PartitionTables partition : partitions) {
-      statements.addAll(CaptureTriggers.buildTriggerStatements(partition));
-      statements.add(fence.buildTriggerScript(partition));
+    for (Capture capture : captures) {
+      if (!capture.hasLog()) {
+        statements.addAll(CaptureTriggers.buildTriggerStatements(capture.partition()));
+      }
+      statements.add(fence.buildTriggerScript(capture.partition()));
     }
     locks.runTransaction(
         new WriterLocks.LockedTransaction(
@@ -206,9 +246,12 @@ public final class MoveSourceChange implements ChangeExecution {
             _ -> {},
             connection -> {
               fence.allowWrites(connection);
-              for (PartitionTables partition : partitions) {
-                triggers.createLog(connection, partition);
-                new Watermark(partition).setBlock(connection, 0);
+              for (Capture capture : captures) {
+                if (!capture.hasLog()) {
+                  triggers.createLog(connection, capture.partition());
+                  new Watermark(capture.partition()).setBlock(connection, 0);
+                }
+                getOwnership().transferLog(connection, capture.move());
               }
             },
             connection -> VerbatimSql.executeAll(connection, statements)),
@@ -224,18 +267,14 @@ public final class MoveSourceChange implements ChangeExecution {
   }
 
   @Override
-  public void setControls(ChangeControls controls) {
-    local.setControls(controls);
-  }
-
-  @Override
   public void prepare(TransactionHook hook) throws SQLException, InterruptedException {
-    local.prepare(hook.andThen(this::checkMovable).andThen(this::checkCapture));
+    local.prepare(
+        outgoing.isSource() ? hook.andThen(this::checkMovable).andThen(this::checkCapture) : hook);
   }
 
   @Override
   public void withdrawVote(TransactionHook hook) throws SQLException, InterruptedException {
-    local.withdrawVote(hook.andThen(fence::allowWrites));
+    local.withdrawVote(outgoing.isSource() ? hook.andThen(fence::allowWrites) : hook);
   }
 
   @Override
@@ -247,23 +286,6 @@ public final class MoveSourceChange implements ChangeExecution {
   @Override
   public void abort(TransactionHook hook) throws SQLException, InterruptedException {
     local.abort(hook.andThen(_ -> stopCapture()));
-  }
-
-  @Override
-  public void addPartition(String partitionName, TransactionHook hook)
-      throws SQLException, InterruptedException {
-    local.addPartition(partitionName, hook);
-  }
-
-  @Override
-  public void dropPartition(String partitionName, TransactionHook hook)
-      throws SQLException, InterruptedException {
-    local.dropPartition(partitionName, hook);
-  }
-
-  @Override
-  public void cleanUp() throws SQLException, InterruptedException {
-    local.cleanUp();
   }
 
   @Override

@@ -62,8 +62,7 @@ public final class PlacementChange implements ChangeExecution {
             .orElse(null);
   }
 
-  /** DETACH waits for every query. The handoff ends them, so that none can delay the swap. */
-  String getLockMode() {
+  private String getLockMode() {
     return intent.plan().isSource(intent.shardId()) ? "ACCESS EXCLUSIVE" : "SHARE UPDATE EXCLUSIVE";
   }
 

@@ -1,0 +1,51 @@
+# Moves that are added to a running change
+
+**Problem.** The plan was fixed at the submission. In [the full-size run](parallel-moves-profile.md) the last 2-core shards took 141 to 164 s against a median
+of 97, and a disk at 15 MiB/s made a change five times as long. A build's snapshot gave four hot rows [a median of 27 s](large-run.md), and nothing reacted.
+
+## The protocol
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a shard learn of a move? | `ReassignPartitions` raises the plan's `moveRevision`, by compare-and-set under the epoch. `TablePlanner` runs `REVISE_MOVES` before any step while the stored revision is lower. | A step from the coordinator: a new primary would need it again. |
+| When? | Before the first vote | A shard that has voted keeps mirroring, and has nothing left to build. |
+| How does the shard change its builds? | It releases or starts single partitions. | Reopening the change, as after a crash. That is less code, but a slow source would lose the builds that it keeps. |
+| Who may consume a partition's log? | The move that a marker on the source names. A round tests it in its own snapshot, so a former target deletes only entries that its successor does not need. | Waiting for the former target to confirm: it is the slow one. |
+| The capture of a build that has begun | It is kept for the target. | New triggers need `ACCESS EXCLUSIVE` to drop the old ones. |
+| The source of an in-place change | It keeps its finished indexes; the swap detaches the outgoing partitions first. | Replacing it by an empty copy, as at the submission, moves finished builds too. |
+| The target's objects | One namespace per added move | A shared one, in which truncated index names of two revisions can collide. |
+
+Every shard runs `REVISE_MOVES`, also if no move concerns it. That is one small transaction per revision.
+
+## The estimate
+
+Shards that share hosts form a group, and only moves between groups gain anything. Work is counted in copied rows: an index build in place is 0.2, and
+converting and hashing a row for another shard 0.3. These ratios are rounded from the two full-size limits and [the work per row](work-per-row.md).
+
+An index build reports no progress, and equal partitions reach that phase together. A plain rate therefore falls to zero in every group, at slightly different times.
+So each group has two bounds: a source is judged by its earliest possible finish, and a target by its latest. A move starts only when the targets are about to become
+idle, because a host that has lost its processors for some seconds can recover until then.
+
+`ScheduleSimulation` models 40 triples whose speeds differ by 5%, and which lose half of their processors for up to 8 s about once a minute. The table has the time over
+that of an even division, for three seeds, with the number of moves in parentheses. "Full size" is 17 partitions of 20 GB per shard.
+
+RESULTS
+
+What was wrong at first:
+
+- A window of 10 s moved 8 to 17 partitions in three of four undisturbed reference runs, to gain 3%. It now spans a quarter of a group's work, up to a minute.
+- A phase that was overdue counted as 50 times slower than usual. An in-place change then moved its last builds, which took 24 times the even duration instead of 15.
+- Judging an overdue phase only by its age fixed that, but reacted too late to a host that became slow at 80% of a full-size change: 2.6 times instead of 1.4. An overdue phase now counts
+  as five times slower at once, and as slower still only with its age.
+
+## Hot rows
+
+The database's update rate cannot tell four rows from a million. Under a snapshot, each page of a hot row's versions adds an index entry that every later update reads. So
+`HotRowDetector` looks for an index whose entries read, minus rows fetched, grow per update for three samples, and exceed 20,000 per second. It sees any table and any client,
+which a sketch of keys in the batcher would not. It runs only while a build has held a snapshot for a second.
+
+## Missing
+
+- A moved partition cannot return to its owner. A row over 32 MiB therefore aborts a change that would have succeeded in place.
+- Each source takes part in the handoff, so at most eight groups lose builds.
+- The tables of one decision are scheduled separately.
