@@ -217,11 +217,17 @@ public record ClusterLayout(
   private void addNode(
       List<NodeConfig> nodes, NodeRole role, ZonedHost host, List<Integer> shardIds) {
     long roleIndex = nodes.stream().filter(node -> node.role() == role).count();
-    int hostIndex = (int) nodes.stream().filter(node -> node.host().equals(host.host())).count();
+    int hostIndex =
+        (int) nodes.stream().filter(node -> sharesPorts(node.host(), host.host())).count();
     int port = basePort + hostIndex * NodeConfig.PORT_COUNT;
 
     String name = role.name().toLowerCase(Locale.ROOT) + "-" + roleIndex;
     nodes.add(createNode(name, role, host, port, shardIds));
+  }
+
+  /** Every loopback address belongs to this machine. */
+  private static boolean sharesPorts(String host, String otherHost) {
+    return host.equals(otherHost) || (host.startsWith("127.") && otherHost.startsWith("127."));
   }
 
   public static NodeConfig createNode(
