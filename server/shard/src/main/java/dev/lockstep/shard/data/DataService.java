@@ -58,7 +58,6 @@ public final class DataService implements AutoCloseable {
   private final SequenceHandler sequences;
   private final RequestBatcher batcher;
   private final WarmUp warmUp;
-  private final StandbyWarmUp standbyWarmUp;
   private final PeriodicTask maintenance;
   private final PeriodicTask stallDetection;
   private final SessionRegistry sessions = new SessionRegistry();
@@ -83,12 +82,6 @@ public final class DataService implements AutoCloseable {
     sequences = new SequenceHandler(resources, authority);
     batcher = new RequestBatcher(resources, resources.getBatchPool(), latencyMonitor);
     warmUp = new WarmUp(resources);
-    standbyWarmUp = new StandbyWarmUp(node, resources);
-    // The primaries of a node share the compiled code, so its newest one answers.
-    node.rpcServer()
-        .register(
-            StandbyWarmUp.METHOD,
-            _ -> !resources.isClosed() && warmUp.startCompilation().getNow(false));
     maintenance =
         new PeriodicTask(
             "shard=" + primary.shardId() + " data path maintenance",
@@ -184,7 +177,6 @@ public final class DataService implements AutoCloseable {
 
   private void runMaintenance() throws SQLException, InterruptedException {
     sessions.expireSilentSessions(MAINTENANCE_INTERVAL);
-    standbyWarmUp.requestIfBusy();
     resources.runMaintenance();
   }
 

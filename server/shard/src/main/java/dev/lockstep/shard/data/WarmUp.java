@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Prepares a quiet shard or its agent for the clients of a busy one. Thread-safe. */
+/** Prepares a quiet shard for the clients of a partition that moves to it. Thread-safe. */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
@@ -26,7 +26,7 @@ final class WarmUp {
   private final ShardResources resources;
   private CompletableFuture<Boolean> lastRun = CompletableFuture.completedFuture(false);
   private long nextRunNanos = System.nanoTime();
-  private CompletableFuture<Boolean> compilation = CompletableFuture.completedFuture(false);
+  private volatile boolean compiled;
 
   WarmUp(ShardResources resources) {
     this.resources = resources;
@@ -52,31 +52,14 @@ final class WarmUp {
       resources
           .getSessionPool()
           .prepareConnections(login, SESSION_CONNECTION_COUNT, query + " WHERE false");
+      if (!compiled) {
+        compiled = SyntheticWrites.runWrites(resources) > 0;
+      }
+      return compiled;
     } catch (IOException | InterruptedException | PostgresException | LinkException failure) {
-      return logFailure(failure);
+      LOG.info(
+          "shard={} did not complete its warm-up: {}", resources.getShardId(), failure.toString());
+      return false;
     }
-    return startCompilation().join();
-  }
-
-  /** Makes the JVM compile the write path, once. Clients of a busy shard have done so. */
-  synchronized CompletableFuture<Boolean> startCompilation() {
-    if (compilation.isDone() && !compilation.join()) {
-      compilation = CompletableFuture.supplyAsync(this::runCompilation, EventLoop::startThread);
-    }
-    return compilation;
-  }
-
-  private boolean runCompilation() {
-    try {
-      return StandbyWarmUp.isBusy(resources) || SyntheticWrites.runWrites(resources) > 0;
-    } catch (IOException | InterruptedException | PostgresException | LinkException failure) {
-      return logFailure(failure);
-    }
-  }
-
-  private boolean logFailure(Exception failure) {
-    LOG.info(
-        "shard={} did not complete its warm-up: {}", resources.getShardId(), failure.toString());
-    return false;
   }
 }
