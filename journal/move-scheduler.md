@@ -29,14 +29,23 @@ idle, because a host that has lost its processors for some seconds can recover u
 `ScheduleSimulation` models 40 triples whose speeds differ by 5%, and which lose half of their processors for up to 8 s about once a minute. The table has the time over
 that of an even division, for three seeds, with the number of moves in parentheses. "Full size" is 17 partitions of 20 GB per shard.
 
-RESULTS
+| Fixed plan → scheduled | Rewrite, full size | Rewrite, reference run | In place, full size | In place, reference run |
+|---|---|---|---|---|
+| No fault | 1.30 → 1.30 (0), 1.25 (0), 1.25 (0) | 1.15 → 1.11 (7), 1.16 (0), 1.16 (0) | 1.23 → 1.23 (0), 1.26 (0), 1.29 (0) | 1.36 → 1.36 (0), 1.38 (0), 1.32 (0) |
+| One triple at 0.2 from the start | 5.68 → 1.27 (51), 1.24 (51), 1.24 (51) | 4.89 → 1.13 (58), 1.15 (47), 1.15 (52) | 5.69 → 2.89 (52), 2.60 (43), 2.82 (48) | 5.11 → 2.89 (52), 2.37 (50), 2.42 (49) |
+| One at 0.6 | 1.93 → 1.29 (26), 1.24 (17), 1.54 (16) | 1.65 → 1.12 (20), 1.14 (30), 1.14 (30) | 1.91 → 1.91 (0), 1.78 (0), 1.93 (0) | 1.92 → 1.81 (23), 1.61 (0), 1.73 (0) |
+| One at 0.1 from 80% of the time | 4.57 → 1.78 (13), 1.34 (15), 1.34 (15) | 3.15 → 1.10 (19), 1.13 (17), 1.11 (19) | 4.63 → 4.63 (0), 3.92 (0), 4.68 (0) | 5.05 → 2.30 (18), 1.84 (9), 2.00 (9) |
+| One at 0.2, and a midnight at 40% | 5.63 → 1.26 (90), 1.25 (88), 1.22 (90) | 4.84 → 1.13 (83), 1.14 (81), 1.15 (86) | 5.61 → 3.62 (52), 2.82 (62), 3.23 (55) | 5.11 → 2.46 (69), 2.39 (69), 2.37 (69) |
+
+The fixed plan has one seed. The source's reads bound an in-place change: they cost more than its index builds.
 
 What was wrong at first:
 
-- A window of 10 s moved 8 to 17 partitions in three of four undisturbed reference runs, to gain 3%. It now spans a quarter of a group's work, up to a minute.
+- A window of 10 s moved 8 to 17 partitions in three of four undisturbed reference runs, to gain 3%. It now spans a quarter of a group's work, up to a minute; one of three runs still moves seven.
 - A phase that was overdue counted as 50 times slower than usual. An in-place change then moved its last builds, which took 24 times the even duration instead of 15.
-- Judging an overdue phase only by its age fixed that, but reacted too late to a host that became slow at 80% of a full-size change: 2.6 times instead of 1.4. An overdue phase now counts
-  as five times slower at once, and as slower still only with its age.
+- Judging an overdue phase only by its age fixed that, but reacted too late to a host that became slow at 80% of a full-size change: 2.6 times instead of 1.4. Counting it
+  as five times slower at once changed little (2.4 to 2.6).
+- The real cause was that the last builds of a slow group were assumed to get its whole rate once the others had left. A build now keeps its share.
 
 ## Hot rows
 
