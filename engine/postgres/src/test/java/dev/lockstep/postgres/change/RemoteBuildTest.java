@@ -305,6 +305,23 @@ class RemoteBuildTest {
     }
   }
 
+  /** The log exceeds one round, and has keys of both old rows and unread blocks. */
+  @Test
+  void backlogOfSeveralRoundsIsReplayed() throws Exception {
+    try (MoveFixture move = createFixture(30_000)) {
+      move.buildChange("", Strategy.COPY);
+
+      move.executeWrite(
+          """
+          INSERT INTO t SELECT 0, i, i FROM generate_series(30001, 150000) i;
+          UPDATE t SET n = -n WHERE id % 3 = 0; DELETE FROM t WHERE id % 10 = 0
+          """);
+      waitUntil(() -> countIncomingRows(move) == 135_000);
+
+      move.commitAndCompare(WRITES);
+    }
+  }
+
   private static long countIncomingRows(MoveFixture move) throws SQLException {
     return move.getTable().queryNumber("SELECT count(*) FROM " + move.getIncomingTable());
   }

@@ -288,12 +288,12 @@ final class RemoteReplay {
       logReader.run(connection);
     }
     boolean readsAllEntries = !bounded || state.entryCount() < MAX_ROUND_ENTRY_COUNT;
-    boolean readsAllBlocks = !bounded || state.blockCount() - startBlock <= MAX_ROUND_BLOCK_COUNT;
+    // Each read of blocks makes the source hash its whole log, so a large log is consumed first.
+    long maxBlockCount = readsAllEntries ? MAX_ROUND_BLOCK_COUNT : 0;
+    boolean readsAllBlocks = !bounded || state.blockCount() - startBlock <= maxBlockCount;
     long nextBlock =
         Math.clamp(
-            stableBlock,
-            startBlock,
-            readsAllBlocks ? MAX_BLOCK : startBlock + MAX_ROUND_BLOCK_COUNT);
+            stableBlock, startBlock, readsAllBlocks ? MAX_BLOCK : startBlock + maxBlockCount);
     BlockRange blocks = new BlockRange(startBlock, readsAllBlocks ? state.endBlock() : nextBlock);
     long rowCount =
         state.entryCount() > 0 || blocks.end() > startBlock
