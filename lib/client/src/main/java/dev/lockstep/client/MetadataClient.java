@@ -192,17 +192,12 @@ public final class MetadataClient {
 
   /**
    * Returns a lower bound of the time since a primary of {@code shardId} last requested a serving
-   * lease. Any replica can grant one, so the future fails unless all of them answer.
+   * lease. The future fails unless all replicas answer, or a majority with its leader.
    */
   public CompletableFuture<Duration> readLeaseAge(int shardId) {
-    return replicas.stream()
-        .map(
-            replica ->
-                rpc.callAsync(
-                    replica.name(), MetadataMethods.GET_LEASE_AGE, shardId, DEFAULT_TIMEOUT))
-        .reduce((first, second) -> first.thenCombine(second, Math::min))
-        .orElseThrow()
-        .thenApply(Duration::ofMillis);
+    // The caller is a new primary, whose first command follows shortly.
+    silentReplicas.startChecks();
+    return LeaseAgeReader.readLeaseAge(rpc, replicas, shardId, DEFAULT_TIMEOUT);
   }
 
   /** Grows with the outage, because the retries of every node can saturate a restarting replica. */

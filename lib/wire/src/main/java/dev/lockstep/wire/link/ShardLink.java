@@ -104,6 +104,11 @@ public final class ShardLink implements AutoCloseable {
     return receipts.readReceipt(key);
   }
 
+  /** Returns the time since the primary last answered a heartbeat. */
+  public Duration getSilence() {
+    return Duration.ofNanos(System.nanoTime() - heartbeat.getLastReplyNanos());
+  }
+
   public void closeIdleConnections() {
     sessionLinks.closeExpiredLinks();
   }

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.routing;
 
 import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.GatewayMethods;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.ShardState;
@@ -12,8 +13,10 @@ import dev.lockstep.wire.link.ShardLink;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +31,9 @@ public final class ShardDirectory implements AutoCloseable {
 
   private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(25);
   private static final Duration ELECTION_DURATION = Duration.ofSeconds(1);
+
+  /** A primary that has not answered a heartbeat for this long may be unreachable. */
+  private static final Duration SUSPECT_SILENCE = Duration.ofSeconds(3);
 
   private record Primary(String nodeName, long term, ShardLink link) {}
 
@@ -44,7 +50,17 @@ public final class ShardDirectory implements AutoCloseable {
   public ShardDirectory(NodeContext node, CatalogCache catalogs) {
     this.node = node;
     this.catalogs = catalogs;
+    NodeChecker checker = new NodeChecker(node);
+    node.rpcServer()
+        .register(GatewayMethods.PROBE, probe -> checker.handleProbe(probe, listSilentNodes()));
     Thread.startVirtualThread(this::pollMetadata);
+  }
+
+  private Set<String> listSilentNodes() {
+    return primaries.values().stream()
+        .filter(primary -> primary.link().getSilence().compareTo(SUSPECT_SILENCE) > 0)
+        .map(Primary::nodeName)
+        .collect(Collectors.toSet());
   }
 
   /**

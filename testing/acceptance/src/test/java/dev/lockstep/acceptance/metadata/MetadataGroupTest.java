@@ -141,7 +141,18 @@ class MetadataGroupTest {
             .isLessThanOrEqualTo(Duration.ofNanos(System.nanoTime() - sentNanos));
       }
 
+      long sentNanos = System.nanoTime();
+      connection.rpcClient().call("metadata-4", MetadataMethods.QUERY, renewal, TIMEOUT);
       group.killReplicas(4);
+      Duration age =
+          await()
+              .atMost(TIMEOUT)
+              .until(
+                  () -> metadata.readLeaseAge(0).exceptionally(_ -> Duration.ZERO).get(),
+                  Duration::isPositive);
+      assertThat(age).isLessThanOrEqualTo(Duration.ofNanos(System.nanoTime() - sentNanos));
+
+      group.killReplicas(2, 3);
       assertThat(metadata.readLeaseAge(0)).failsWithin(TIMEOUT);
     }
   }
