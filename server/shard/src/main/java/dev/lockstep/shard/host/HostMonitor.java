@@ -69,6 +69,8 @@ public final class HostMonitor implements AutoCloseable {
 
   private void runMonitor(Collection<PostgresServer> servers) {
     try {
+      // A starved host would need seconds to load the samplers' classes.
+      sampleLoad(servers);
       while (true) {
         if (requests.tryAcquire(IDLE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
           sampleLoad(servers);
@@ -85,12 +87,12 @@ public final class HostMonitor implements AutoCloseable {
     try {
       ProcessorSampler processors = new ProcessorSampler(servers);
       DiskSampler disk = new DiskSampler(dataDirectory);
-      while (state.measuresLoad(readClockMillis())) {
+      do {
         Thread.sleep(SAMPLE_INTERVAL);
         load = new HostLoad(processors.takeSample(), disk.takeSample());
         LOG.debug("{} {}", writeDelays.get(), load);
         runDueTest();
-      }
+      } while (state.measuresLoad(readClockMillis()));
     } catch (RuntimeException failure) {
       LOG.warn("cannot measure this host: {}", failure.toString());
       Thread.sleep(IDLE_INTERVAL);

@@ -31,14 +31,15 @@ final class ProcessorSampler {
   private final RecentValues idleCores = new RecentValues();
   private Map<Integer, Times> threadTimes = readThreadTimes();
 
-  /** Empty unless the agent was queueing, because a server has hundreds of processes. */
-  private Map<Integer, Times> serverTimes = Map.of();
+  /** Empty if the agent has not been queueing, because a server has hundreds of processes. */
+  private Map<Integer, Times> serverTimes;
 
   private long idleNanos = readIdleNanos();
   private long sampleNanos = System.nanoTime();
 
   ProcessorSampler(Collection<PostgresServer> servers) {
     this.servers = servers;
+    serverTimes = readServerTimes();
     // Each call reports the load since the previous one, within the limits of a container.
     var _ = SYSTEM.getCpuLoad();
   }
