@@ -41,7 +41,11 @@ there say little, so these are the times in the logs.
 | Fault | Bulk work suspended | The successor serves |
 |---|--:|--:|
 | The node's own volume is limited to 1 MiB/s | 1.0 s | 9.1 s |
-CPUROW
+| The node is limited to 0.2 processors | 6.1 s | 11.8 s |
+
+The second row misses both goals. The starved node took 3.8 s for its first usable sample, so it now loads that code at its start, and its first
+sample counts; that was not measured. In that run the whole cluster had a quota of eight processors, whose unused part stood for the standbys' idle ones.
+The final code also requires idle processors on the machine. The shard's median write was 8 ms again 16 s after the fault. In a run without a handover it reached 34 s.
 
 The same machine caused no suspension and no handover on the other nodes of these runs, or in a cluster of six shards with a zone paused.
 A run with 0.2 processors and no idle ones for the standbys caused none either, as intended. Nothing was measured on separate hosts.
