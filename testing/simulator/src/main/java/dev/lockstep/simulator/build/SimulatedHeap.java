@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
@@ -19,7 +19,7 @@ final class SimulatedHeap {
   private record Write(int index, long oldValue) {}
 
   final List<Long> values = new ArrayList<>();
-  final SortedSet<Integer> log = new TreeSet<>();
+  final NavigableSet<Integer> log = new TreeSet<>();
   private final Deque<Write> history = new ArrayDeque<>();
   private long lastValue;
 
