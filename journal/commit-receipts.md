@@ -1,0 +1,38 @@
+# Known outcomes after a failover
+
+**Problem.** When a zone was cut off at 60,000 writes/s, 5,967 writes got `40003`. Their gateways were alive, and the new primaries had the answer.
+A batched write needs more than yes or no: its client expects a row count and the rows of `RETURNING`.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Ask `pg_xact_status` for the transaction id | The new timeline reuses ids, so it needs the exact next id at each promotion, which an adopted server does not give. The gateway would have to receive the id and the results before the commit: one more round trip per batch. |
+| Repeat the write with an idempotency key per row | A row and an index entry per write, on the host that has no CPU time to spare. |
+| The highest committed request id per link | Batches commit out of order, the row's lock would serialize a link's batches, and it has no results. |
+| The decision records of two-phase commit | They are deleted within seconds, after which a commit looks like an abort. |
+| **One receipt per transaction, with the replies of its writes** | Chosen. It travels in the round trip of the `COMMIT`. |
+
+## The fence
+
+A missing receipt proves nothing while the request can still commit: in a paused agent, in the network, or in a backend that waits for a standby.
+A fence in the agent's memory misses the backends that outlive an agent on an adopted server. So the fence is in the database.
+
+- A session's gateway chooses the key of the receipt, and the fence inserts that key. This also works under the old snapshot of REPEATABLE READ.
+- A gateway cannot know the key of a batch. So its whole link is fenced, each batch checks the fences after it has locked the table of receipts, and the
+  question waits for the holders of that lock. Taking a conflicting lock instead would have stalled every batch for one commit.
+
+## Deletion
+
+Deleting by age alone is unsafe: a gateway that was suspended for minutes would take a deleted receipt for a rollback. So the deletion records the highest
+timestamp that it has removed, and a request at or below that horizon has an unknown outcome. Clocks decide only how often that happens.
+
+`WriteOutcomeModelTest` explores every interleaving of a write, its resolution, the deletion and failovers. Omitting the fence, the wait, the horizon or the
+confirmation of replication each gives a wrong answer there. It models the steps; only the verdict is the agent's code.
+
+## Checks
+
+`KnownOutcomeTest` has 24 clients with counters of their own, in six forms of write, through a kill of the primary's node, a pause, a kill of the agent
+alone and one of PostgreSQL alone. Each client knows the value that its next write must return. None got `40003`.
+`ReceiptTest` holds a commit before and after its receipt while the gateway asks.
+
