@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class WriteOutcomeModelTest {
   private static final long TIMESTAMP = 1;
 
-  private enum Step {
+  enum Step {
     FENCE,
     AWAIT_WRITERS,
     READ_RECEIPT,

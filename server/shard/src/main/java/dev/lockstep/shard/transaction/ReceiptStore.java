@@ -152,8 +152,8 @@ public final class ReceiptStore implements AutoCloseable {
         decisions.callWithConnection(
             connection -> {
               Map<Request, byte[]> replies = new HashMap<>();
-              resolveCommits(
-                  connection, keys.stream().filter(key -> !key.isBatched()).toList(), replies);
+              List<ReceiptKey> commitKeys = keys.stream().filter(key -> !key.isBatched()).toList();
+ Jdbc.runInTransaction(connection, transaction -> resolveCommits(transaction, commitKeys, replies));
               resolveBatches(
                   connection, keys.stream().filter(ReceiptKey::isBatched).toList(), replies);
               long horizon =
