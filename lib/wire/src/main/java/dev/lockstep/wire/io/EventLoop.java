@@ -62,13 +62,8 @@ public final class EventLoop {
    * polled at intervals, which delays their events by up to 0.2 ms.
    */
   public static void parkUntil(long deadlineNanos) {
-    parkUntil(deadlineNanos, false);
-  }
-
-  /** If {@code defersEvents}, sockets are polled only every 0.5 ms while this is the next deadline. */
-  public static void parkUntil(long deadlineNanos, boolean defersEvents) {
     if (deadlineNanos - System.nanoTime() > 0) {
-      INSTANCE.poller.addTimer(deadlineNanos, Thread.currentThread(), defersEvents);
+      INSTANCE.poller.addTimer(deadlineNanos, Thread.currentThread());
       do {
         LockSupport.park();
       } while (deadlineNanos - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted());

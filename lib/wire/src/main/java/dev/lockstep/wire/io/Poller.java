@@ -24,10 +24,7 @@ final class Poller {
   /** A selector's timeout is in milliseconds, so shorter waits poll at this interval. */
   private static final long POLL_INTERVAL_NANOS = 200_000;
 
-  /** Each wake-up costs as much as a fifth of a write: see journal/gateway-cpu-time.md. */
-  private static final long DEFERRED_POLL_INTERVAL_NANOS = 500_000;
-
-  private record Timer(long deadlineNanos, Thread thread, boolean defersEvents) {}
+  private record Timer(long deadlineNanos, Thread thread) {}
 
   private final Selector selector;
   private final BooleanSupplier mayBlock;
@@ -58,8 +55,8 @@ final class Poller {
     return channel.register(selector, 0, readiness);
   }
 
-  void addTimer(long deadlineNanos, Thread thread, boolean defersEvents) {
-    addedTimers.add(new Timer(deadlineNanos, thread, defersEvents));
+  void addTimer(long deadlineNanos, Thread thread) {
+    addedTimers.add(new Timer(deadlineNanos, thread));
     wakeUp();
   }
 
@@ -98,13 +95,13 @@ final class Poller {
     }
     long timeoutNanos = mayBlock.getAsBoolean() ? getNanosToNextTimer() : 0;
     long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
-    boolean defersEvents = !timers.isEmpty() && timers.element().defersEvents();
- try { if (timeoutMillis > 0 && !defersEvents) {
+    try {
+      if (timeoutMillis > 0) {
         selector.select(readyKeys::add, timers.isEmpty() ? 0 : timeoutMillis);
         clearBlocked();
       } else {
         clearBlocked();
-        LockSupport.parkNanos(Math.min(timeoutNanos, defersEvents ? DEFERRED_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS));
+        LockSupport.parkNanos(Math.min(timeoutNanos, POLL_INTERVAL_NANOS));
         selector.selectNow(readyKeys::add);
       }
     } catch (IOException failure) {

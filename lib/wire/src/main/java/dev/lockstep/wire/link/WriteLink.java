@@ -90,7 +90,7 @@ final class WriteLink {
               .writeShort(slotIndex);
           output.writeInt(row.encode()).writeBytes(statement.bindings()).endMessage();
         });
-    flushRequests(deferrable);
+    flushRequests(deferrable ? DEFERRED_FLUSH_INTERVAL_NANOS : FLUSH_INTERVAL_NANOS);
     try {
       return decodeReply(awaitReply(reply));
     } catch (LinkException failure) {
@@ -114,14 +114,13 @@ final class WriteLink {
 
   /**
    * One thread sends the requests of all clients that are runnable. A busy link is flushed at most
-   * once per interval, because each packet wakes the agent.
+   * once in {@code intervalNanos}, because each packet wakes the agent.
    */
   @SuppressWarnings("ThreadPriorityCheck") // The yield moves a virtual thread to the queue's tail.
-  private void flushRequests(boolean deferrable) {
+  private void flushRequests(long intervalNanos) {
     if (flushScheduled.compareAndSet(false, true)) {
       if (pendingReplies.size() >= BUSY_REQUEST_COUNT) {
-        long intervalNanos = deferrable ? DEFERRED_FLUSH_INTERVAL_NANOS : FLUSH_INTERVAL_NANOS;
- EventLoop.parkUntil(lastFlushNanos + intervalNanos, deferrable);
+        EventLoop.parkUntil(lastFlushNanos + intervalNanos);
       }
       Thread.yield();
       lastFlushNanos = System.nanoTime();

@@ -24,7 +24,7 @@ final class BatchQueue {
   static final long URGENT_INTERVAL_NANOS = 1_000_000;
 
   /** The time between batches otherwise. */
-  static final long DEFERRED_INTERVAL_NANOS = 4_000_000;
+  static final long DEFERRED_INTERVAL_NANOS = 3_000_000;
 
   /** Covers a commit that takes this many intervals. */
   private static final int BASE_CONCURRENCY = 5;
