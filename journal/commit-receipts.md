@@ -36,3 +36,16 @@ confirmation of replication each gives a wrong answer there. It models the steps
 alone and one of PostgreSQL alone. Each client knows the value that its next write must return. None got `40003`.
 `ReceiptTest` holds a commit before and after its receipt while the gateway asks.
 
+## Cost
+
+A backend's CPU time and WAL per transaction, on PostgreSQL 15 with pgbench, three alternating runs of 1,500 transactions on a shared machine:
+
+| One update and | µs | WAL, bytes |
+|---|--:|--:|
+| no receipt | 80, 86, 113 | 176 |
+| the receipt of a session | 140, 113, 126 | 321 to 338 |
+| the receipt of a batch, with 6 links and 1,200 bytes of replies | 186, 160, 186 | 1,622 to 1,657 |
+
+A batch's receipt has 6 bytes per write and each distinct reply once. *Estimate* for the 318 batches/s at 60,000 writes/s: 0.03 cores, 0.5 MB/s of WAL,
+and 65 MB of retained receipts. Encoding them was 2.8% of the agent's samples in one profile. A session pays about 40 µs, or 6% of an ORM's
+transaction. Neither the deletion nor the whole path on separate hosts was measured.
