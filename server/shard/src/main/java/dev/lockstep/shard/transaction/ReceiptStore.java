@@ -153,7 +153,8 @@ public final class ReceiptStore implements AutoCloseable {
             connection -> {
               Map<Request, byte[]> replies = new HashMap<>();
               List<ReceiptKey> commitKeys = keys.stream().filter(key -> !key.isBatched()).toList();
- Jdbc.runInTransaction(connection, transaction -> resolveCommits(transaction, commitKeys, replies));
+              Jdbc.runInTransaction(
+                  connection, transaction -> resolveCommits(transaction, commitKeys, replies));
               resolveBatches(
                   connection, keys.stream().filter(ReceiptKey::isBatched).toList(), replies);
               long horizon =
