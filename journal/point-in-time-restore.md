@@ -27,14 +27,14 @@ first one's WAL. An archiver now compares the last 64 KiB of the archive with it
 ## A consistent point
 
 Restoring each shard to a commit timestamp needs no coordination, but compares the hosts' clocks and divides cross-shard transactions.
-So points are recorded, in three rounds of calls: pause the client commits, mark, resume.
+So points are recorded: pause the client commits, mark, resume.
 
-- **Two rounds are too few.** If marking also resumed, the deciding shard could commit after its mark, and a participant could run
+- **No shard resumes before all have paused.** Otherwise the deciding shard could commit after its mark, and a participant could run
   `COMMIT PREPARED` before its own.
 - **The point may contain prepared transactions.** The logical backup polls until none is decided. Here the restored shards resolve
   them, which shortens the pause. But a participant can be marked, then commit, and the decider can delete the record before its own
-  mark; presumed abort would then undo half of the transaction. Deletions therefore wait for the end of a pause. They need no draining: a
-  deletion that passed the check before the pause concerns commits that precede every mark.
+  mark; presumed abort would then undo half of the transaction. Deletions are therefore suspended on all shards before the first pause. They need no draining: a
+  deletion that passed the check before that concerns commits that precede every mark.
 - **The metadata** is read before and after the marks (`RestorePointRules`). Copies and moves are not paused, so their positions can be
   inconsistent between shards; a restore aborts them.
 
@@ -44,6 +44,12 @@ added shard needs no configuration.
 
 The first limit of a pause was 100 ms. A shard whose disk stalls makes all others wait for the whole limit, and 100 ms in 10 s is exactly
 the slowest percent of writes. It is now 50 ms, and doubles after each failure.
+
+The first version paused all shards, then marked all, then resumed all. The busy shard thus waited twice for the slowest of 120, and each
+failed attempt paused it for the whole limit: with one slow host, 50 + 100 + 200 + 400 ms in 8 s. Now the shards pause and mark in one call, in up to three groups
+by write rate (`PauseGroup`). A slow quiet shard fails the attempt before the busy one has paused. The busy shard's pause is its running commit, one query and one round
+trip, whatever the shard count. Marking before the others have paused is safe because `PREPARE TRANSACTION` pauses too: a later decision can only concern a transaction that the mark has as prepared.
+Pausing only cross-shard commits would cost less, but a point could then have a client's later write without its earlier one.
 
 ## Restoring
 
@@ -87,18 +93,34 @@ added shard and a move. Each equalled the clients' record. The restored shards r
 On PostgreSQL 18, with the repository on a full file system and about 500 MB of new WAL, each replica's `pg_wal` was 332 MB. Writes continued. The first
 restorable point followed 23 s after space was freed, with an automatic base backup. With a repository whose `open` blocked, writes continued too.
 
-## Design of the remaining parts
+MEASUREMENTS
+## S3
 
-- **S3.** `DirectoryStore` has only an object store's operations: write, open, list by prefix, delete. The AWS SDK would implement them, with a multipart
-  upload for base backups and credentials from each host's environment, never from the metadata. No object is renamed, and a backup's descriptor is written after its data.
-  `status` reads every point, 60,480 for a week, so it needs an hourly index there.
-- **`--partition NAME --into TABLE`.** The point's metadata names the owner of each leaf. One node stages that shard, and starts it as a private server, as
-  `OfflineExporter` does. Its prepared transactions need the decision tables of their deciding shards, which must then be staged too.
-  `COPY` moves the rows into the running cluster.
-- **WAL beyond the free disk.** Staging writes all WAL before the replay. A day of the busy shard can exceed the disk. The staged server should
-  replay as a standby while chunks arrive.
-- **Throttling.** A base backup should be admitted and paced with the machine's other bulk work. It also starts at the primary's last checkpoint, so
-  a restore replays up to `max_wal_size` more than necessary.
-- **Retention** runs only in `repository backup`, and leaves the files of removed shards and the temporary files of killed nodes. The leader could schedule both.
-- **The simulator** does not model cross-shard transactions, so the rules of a point have unit tests and a cluster test only.
-- Not measured: separate machines, and the pause with 120 shards.
+The AWS SDK with the JDK's HTTP connection adds 8.6 MB of jars, whose classes load only for an `s3://` location. Its Netty and Apache clients are excluded.
+MinIO's client would add OkHttp and Kotlin. The parts of an upload are outside the heap, because four of 8 MiB or more are a tenth of an agent's. The credential chain is explicit,
+since the default one probes the instance metadata address.
+
+An hourly index of the points was planned, and is unnecessary. If two points are restorable, in the same terms, and the WAL between them is complete, so are all points between
+them; a similar rule holds for gaps. Bisection in blocks of 360 reads 169 of a week's 60,480 points, plus about 9 per failover or gap, and no second object can disagree with the first.
+`repository status` still lists every chunk, about 61 requests per shard for a week. Chunk names start with the LSN, so a restore lists only those after its base backup.
+
+## One partition
+
+The plan was to stage the deciding shards of the partition's prepared transactions too, which could be all shards. Instead each mark returns the prepared transactions and keeps its snapshot, and
+the call that resumes reads their decisions in it. The point stores the committed ones, so any shard can be recovered alone. Extracting only the partition's files was rejected, because
+replay fails on the missing pages of other relations. The rows travel by RPC, since a private server's port need not be reachable, and a gateway creates the table with its ordinary grants.
+
+## WAL beyond the free disk
+
+A private standby replays once 64 MiB are waiting, and its restartpoints remove the segments. Its position comes from the process title, because it has the source's passwords and may never accept
+connections. One limit serves both kinds of restore; the price is that the last checkpoint interval is replayed again after the election. A restore of 1,973 MB of WAL, with a checkpoint every 65 MB, onto a
+600 MB tmpfs took 18 s, and `pg_wal` peaked at 128 MB.
+
+## Base backups
+
+The WAL sender joins the bulk cgroup, and the stream takes its rate from the `HostScheduler`. A minimum rate of 20 MiB/s was withdrawn, because the scheduler treats such a demand as
+urgent, and would have slowed the changes for it. A standby's backup starts at the primary's last checkpoint. Forcing one would shorten the replay by at most 15 minutes of WAL, and cost the busy shard a burst of page images.
+
+## Not done
+
+The simulator does not model cross-shard transactions, so the rules of a point have unit tests and `PointInTimeRestoreTest`, which restores ten points. Base backups are always full. The S3 client has run only against SeaweedFS.

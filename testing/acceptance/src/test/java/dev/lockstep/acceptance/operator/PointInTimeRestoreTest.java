@@ -76,7 +76,7 @@ class PointInTimeRestoreTest {
                   UnresolvedTransactions.formatGlobalId("undecided"));
         }
         failOver(source);
-        source.submitCopy("widen", "ALTER TABLE transfers ALTER amount TYPE bigint", "--postpone");
+        source.submitCopy("widen", "ALTER TABLE transfers ALTER amount TYPE bigint; ALTER TABLE ledger ADD memo text", "--postpone");
         timeDuringChange = waitForPoint(repository);
 
         Path unmounted = Files.move(repository, directory.resolve("unmounted"));
@@ -124,6 +124,7 @@ class PointInTimeRestoreTest {
       assertThat(target.readStatus("widen").state()).isEqualTo(ChangeState.ABORTED);
       assertThat(queryGateway(target, "SELECT DISTINCT pg_typeof(amount)::text FROM transfers"))
           .containsExactly("integer");
+      assertThat(target.listColumns("ledger")).containsExactly("day", "entry");
       target.runCli(0, "alter", "-c", "ALTER TABLE transfers ALTER amount TYPE numeric");
       assertThat(target.runCli(2, "restore", repository.toString()).stderr())
           .contains("requires a new cluster");
@@ -151,6 +152,7 @@ class PointInTimeRestoreTest {
       assertThat(target.readStatus("widen").state()).isEqualTo(ChangeState.COMMITTED);
       assertThat(queryGateway(target, "SELECT DISTINCT pg_typeof(amount)::text FROM transfers"))
           .containsExactly("bigint");
+      assertThat(target.listColumns("ledger")).containsExactly("day", "entry", "memo");
       assertThat(queryGateway(target, QUERY_OWNERS)).isEqualTo(finalOwners);
       checkPartitionRestores(target);
       target.cluster().getNode(readPlacement(target, 2).primary()).kill();
