@@ -26,6 +26,10 @@ public final class StagedReplay implements AutoCloseable {
   private static final String PARTIAL_SEGMENT = "partial-segment";
   private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9A-F]{24}");
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** A standby waits indefinitely for a replacement of an invalid record. */
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(10);
+
   private static final long MAX_UNREPLAYED_BYTES = 64 << 20;
   private static final int BUFFER_BYTES = 256 << 10;
   private static final Map<String, String> SETTINGS =
@@ -108,11 +112,19 @@ public final class StagedReplay implements AutoCloseable {
     if (publishedLsn < checkpointLsn + timeline.segmentBytes()) {
       return;
     }
+    long progressNanos = System.nanoTime();
     while (publishedLsn - replayedLsn > MAX_UNREPLAYED_BYTES) {
       ensureRunning();
       Thread.sleep(POLL_INTERVAL);
       Matcher segment = SEGMENT_NAME.matcher(server.readStartupTitle());
-      if (segment.find()) {
+      if (!segment.find()) {
+        // The server first flushes all its files.
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos()) {
+        throw new IOException(
+            "the replay has not passed the segment %s in %d s"
+                .formatted(segment.group(), STALL_TIMEOUT.toSeconds()));
+      } else {
         replayedLsn = WalDirectory.parseStartLsn(segment.group(), timeline.segmentBytes());
       }
     }
