@@ -87,13 +87,22 @@ gauge did not show failed pauses then, and their limit was 100 ms.
 A second comparison, at 8,000 writes/s for 60 s on a virtual machine whose host withheld about half of the CPU time, was overloaded in both arms: p99 was 4.6 to 12.3 s
 without a repository, and 0.7 and 17.8 s with one; the third run with one exceeded its 120 s. Both finished runs recorded all 7 points. So the effect on p99 is still unmeasured on a quiet machine.
 
-`PointInTimeRestoreTest` with `-DrestoreEveryPoint=true` restored all 8 points of its history, through a failover, a change, an outage of the repository, an
-added shard and a move. Each equalled the clients' record. The restored shards rolled back prepared transactions at most points; none had one that was already decided.
-
 On PostgreSQL 18, with the repository on a full file system and about 500 MB of new WAL, each replica's `pg_wal` was 332 MB. Writes continued. The first
 restorable point followed 23 s after space was freed, with an automatic base backup. With a repository whose `open` blocked, writes continued too.
 
-MEASUREMENTS
+`bin/time-repository` on one shard of 1,688 MB, which compresses to 230 MB, at a load average of 65 to 80 and before the two changes named below:
+
+| Stage | Seconds | CPU seconds of its processes | Limit from the slowest process |
+|---|--:|---|--:|
+| Base backup | 14.0 | WAL sender 2.6, `pg_basebackup` 3.9, the agent's reading and compression 5.4 | 310 MB/s |
+| Staging three copies on one disk | 14.3 | The agent's decompression 2.5 per copy | 670 MB/s |
+| One partition of 3.4 million rows | Unfinished after 83 | The exporting thread 8.6 | |
+
+Compression therefore runs on two further threads, which leaves `pg_basebackup` as the limit, at 430 MB/s. The `restore` command, which passes the rows through TLS twice, now
+uses the optimizing compiler. Neither gain has been timed on a quiet machine, and the target of 250 MB/s has not been shown.
+
+The script's first version measured a backup of 2 MB for 120 MB of rows: they were still in the standby's buffers, and the restore replayed them. It now runs a checkpoint first.
+
 ## S3
 
 The AWS SDK with the JDK's HTTP connection adds 8.6 MB of jars, whose classes load only for an `s3://` location. Its Netty and Apache clients are excluded.
@@ -123,4 +132,4 @@ urgent, and would have slowed the changes for it. A standby's backup starts at t
 
 ## Not done
 
-The simulator does not model cross-shard transactions, so the rules of a point have unit tests and `PointInTimeRestoreTest`, which restores ten points. Base backups are always full. The S3 client has run only against SeaweedFS.
+The simulator does not model cross-shard transactions, so the rules of a point have unit tests and `PointInTimeRestoreTest`, which restores ten points, one of them with a decided and an undecided prepared transaction. The grouped pause has not been timed. Base backups are always full. The S3 client has run only against SeaweedFS.

@@ -76,7 +76,10 @@ class PointInTimeRestoreTest {
                   UnresolvedTransactions.formatGlobalId("undecided"));
         }
         failOver(source);
-        source.submitCopy("widen", "ALTER TABLE transfers ALTER amount TYPE bigint; ALTER TABLE ledger ADD memo text", "--postpone");
+        source.submitCopy(
+            "widen",
+            "ALTER TABLE transfers ALTER amount TYPE bigint; ALTER TABLE ledger ADD memo text",
+            "--postpone");
         timeDuringChange = waitForPoint(repository);
 
         Path unmounted = Files.move(repository, directory.resolve("unmounted"));
