@@ -26,11 +26,19 @@ We rejected sending the shard ids with each confirmation: it would put more data
 
 ## Results
 
-Before, the first write to a lost shard was acknowledged after 7.2 to 8.6 s, in three runs.
+The time from the pause until a lost shard acknowledged a write, at 80 writes/s per shard. Each figure is one run, and the builds did not alternate.
+
+| The zone also holds | Before | With the early probes, the lease age and checks after a timeout | Also with the driver's checks |
+|---|--:|--:|--:|
+| The coordinator | 8.4 s | | 5.0 s |
+| The metadata leader, and perhaps the coordinator | 7.7, 8.6 s | 8.1, 6.6 s | 5.8 s |
+
+In the last run the takeover came after 3.8 s, the standbys detached 0.4 s later, and the new primary served after another 1.2 s. No run lost a
+zone without either leader. The gain of each change alone was not measured.
 
 ## What remains
 
 - A zone that holds both the metadata leader and the coordinator costs a Raft election and then 2 s until the takeover, in sequence. The
-  takeover came 3.2 and 4.0 s after the pause.
+  takeover came 3.2 to 4.0 s after the pause.
 - Nothing limits the catch-up of a returning zone, and its shards return to their preferred nodes together.
 - The goal has not been measured at full size.

@@ -54,10 +54,10 @@ final class CapacityTests {
         FileChannel.open(directory.resolve("capacity-test"), CREATE, WRITE, DELETE_ON_CLOSE)) {
       long startNanos = System.nanoTime();
       long byteCount = 0;
-      while (byteCount < MAX_BYTES && System.nanoTime() - startNanos < MAX_DURATION.toNanos()) {
+      do {
         byteCount += channel.write(chunk.clear());
         channel.force(false);
-      }
+      } while (byteCount < MAX_BYTES && System.nanoTime() - startNanos < MAX_DURATION.toNanos());
       return byteCount * 1e9 / (System.nanoTime() - startNanos);
     }
   }
