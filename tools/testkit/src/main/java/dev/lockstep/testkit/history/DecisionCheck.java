@@ -2,6 +2,7 @@ package dev.lockstep.testkit.history;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Predicate;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.testkit.history.ChangeReply.Scenario;
 import dev.lockstep.testkit.history.ChangeReply.State;
@@ -161,17 +162,26 @@ record DecisionCheck(History history, List<Violation> violations) {
   }
 
   private boolean hasQuorumLossBefore(ChangeReply outcome) {
+    return hasFaultBefore(outcome, Fault::removesQuorum, QUORUM_RETURN_NANOS);
+  }
+
+  private boolean isCausedByFullDisk(ChangeReply outcome) {
+    return outcome.reason().contains(SqlState.DISK_FULL)
+        && hasFaultBefore(outcome, fault -> fault.kind().equals("FILL_DISK"), RECOVERY_NANOS);
+  }
+
+  private boolean hasFaultBefore(ChangeReply outcome, Predicate<Fault> filter, long recoveryNanos) {
     long submitNanos =
         requireNonNull(history.groupReplies().get(outcome.number()))
             .getFirst()
             .interval()
             .startNanos();
     return history.faults().stream()
-        .filter(Fault::removesQuorum)
+        .filter(filter)
         .map(Fault::interval)
         .anyMatch(
             loss ->
-                loss.endNanos() + QUORUM_RETURN_NANOS > submitNanos
+                loss.endNanos() + recoveryNanos > submitNanos
                     && loss.startNanos() < outcome.interval().endNanos());
   }
 
@@ -193,7 +203,7 @@ record DecisionCheck(History history, List<Violation> violations) {
           case REWRITE, NO_REWRITE, POSTPONED, MOVE, SHARD_LOST, VOTE_LOST -> false;
         };
     boolean interrupted = outcome.isInterruptedVoteTimeout() && hasQuorumLossBefore(outcome);
-    if (!intended && !interrupted && !FAULT_REASON.matcher(reason).find()) {
+    if (!intended && !interrupted && !isCausedByFullDisk(outcome) && !FAULT_REASON.matcher(reason).find()) {
       violations.add(new Violation("P9", "a change failed without a documented cause: " + outcome));
     }
   }
