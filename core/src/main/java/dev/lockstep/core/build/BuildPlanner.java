@@ -2,7 +2,6 @@ package dev.lockstep.core.build;
 
 import dev.lockstep.core.build.BuildObservation.Rejection;
 import dev.lockstep.core.model.PartitionPhase;
-import java.time.Duration;
 
 /**
  * Selects the next operation of one partition's build, for a local or a remote source. Resuming
@@ -14,10 +13,10 @@ import java.time.Duration;
  */
 public final class BuildPlanner {
   /** Limits the copying that a crash discards, and how long vacuum is held back. */
-  public static final Duration MAX_STREAM_TIME = Duration.ofSeconds(60);
+  public static final long MAX_STREAM_SECONDS = 60;
 
   /** Crashes at longer intervals cannot prevent progress. */
-  public static final Duration MAX_CHUNK_TIME = Duration.ofSeconds(10);
+  public static final long MAX_CHUNK_SECONDS = 10;
 
   private static final long MAX_REMAINING_BLOCK_COUNT = 1_024;
   private static final long REMAINDER_DIVISOR = 256;

@@ -152,9 +152,9 @@ public final class BuildSimulation {
           commitAfter(100, new BuildCheckpoint(PartitionPhase.COPYING, 0, getIncarnation()));
       case STREAM_BLOCKS -> {
         checkInvariant(copy.isEmpty(), "a stream truncates copied rows", checkpoint);
-        startCopy(BuildPlanner.MAX_STREAM_TIME);
+        startCopy(Duration.ofSeconds(BuildPlanner.MAX_STREAM_SECONDS));
       }
-      case COPY_CHUNKS -> startCopy(BuildPlanner.MAX_CHUNK_TIME);
+      case COPY_CHUNKS -> startCopy(Duration.ofSeconds(BuildPlanner.MAX_CHUNK_SECONDS));
       case BUILD_INDEXES -> runAfter(scheduler.drawInt(60_000), this::finishIndexes);
       case VERIFY_COPY -> runAfter(scheduler.drawInt(30_000), this::finishVerification);
       case FOLLOW_SOURCE -> followSource();

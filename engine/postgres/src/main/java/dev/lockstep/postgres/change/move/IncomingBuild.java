@@ -147,12 +147,12 @@ final class IncomingBuild extends PartitionBuild {
   @Override
   protected void streamBlocks(BuildCheckpoint checkpoint)
       throws SQLException, InterruptedException {
-    runStream(checkpoint, BuildPlanner.MAX_STREAM_TIME);
+    runStream(checkpoint, Duration.ofSeconds(BuildPlanner.MAX_STREAM_SECONDS));
   }
 
   @Override
   protected void copyChunks(BuildCheckpoint checkpoint) throws SQLException, InterruptedException {
-    runStream(checkpoint, BuildPlanner.MAX_CHUNK_TIME);
+    runStream(checkpoint, Duration.ofSeconds(BuildPlanner.MAX_CHUNK_SECONDS));
   }
 
   private void runStream(BuildCheckpoint checkpoint, Duration timeLimit)

@@ -176,7 +176,7 @@ public final class FrozenCopier implements CopyStream.Source {
                 context.connections(),
                 context.throttle(),
                 copiedRowCount,
-                BuildPlanner.MAX_STREAM_TIME)
+                Duration.ofSeconds(BuildPlanner.MAX_STREAM_SECONDS))
             .copyBlocks(
                 connection, table, context.mapping().row().columns(), initial, findEndBlock());
     if (provisional && updateRate.isHigh()) {
