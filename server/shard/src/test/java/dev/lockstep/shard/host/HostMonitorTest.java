@@ -28,12 +28,20 @@ class HostMonitorTest {
       monitor.start(List.of());
       var probe = new ReplicaProbe(List.of(), List.of(), true, null);
       AtomicReference<HostReport> report = new AtomicReference<>();
-      assertThat(Polling.waitUntil(TIMEOUT, POLL_INTERVAL, () -> {
-        report.set(monitor.handleProbe(probe));
-        HostLoad load = report.get().load();
-        return load != null && load.processors().runningThreads() > 0 && load.disk().flushMillis() > 0;
-      })).isTrue();
-      assertThat(Json.fromBytes(Json.toBytes(report.get()), HostReport.class)).isEqualTo(report.get());
+      assertThat(
+              Polling.waitUntil(
+                  TIMEOUT,
+                  POLL_INTERVAL,
+                  () -> {
+                    report.set(monitor.handleProbe(probe));
+                    HostLoad load = report.get().load();
+                    return load != null
+                        && load.processors().runningThreads() > 0
+                        && load.disk().flushMillis() > 0;
+                  }))
+          .isTrue();
+      assertThat(Json.fromBytes(Json.toBytes(report.get()), HostReport.class))
+          .isEqualTo(report.get());
     }
   }
 
@@ -42,7 +50,8 @@ class HostMonitorTest {
     try (HostMonitor monitor = new HostMonitor(directory, Map::of)) {
       var slowness = new Slowness(Slowness.Resource.DISK, 1, "a reason", true);
       var _ = monitor.handleProbe(new ReplicaProbe(List.of(), List.of(), false, slowness));
-      assertThat(Polling.waitUntil(TIMEOUT, POLL_INTERVAL, () -> !monitor.suspendsBulkWork())).isTrue();
+      assertThat(Polling.waitUntil(TIMEOUT, POLL_INTERVAL, () -> !monitor.suspendsBulkWork()))
+          .isTrue();
       assertThat(monitor.handleProbe(ReplicaProbe.STATUS_ONLY).slowness()).isEqualTo(slowness);
     }
   }

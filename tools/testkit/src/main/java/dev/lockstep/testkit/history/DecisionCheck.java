@@ -2,7 +2,6 @@ package dev.lockstep.testkit.history;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Predicate;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.testkit.history.ChangeReply.Scenario;
 import dev.lockstep.testkit.history.ChangeReply.State;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** P3, P4 and P7: what operators were told about changes. */
@@ -203,7 +203,10 @@ record DecisionCheck(History history, List<Violation> violations) {
           case REWRITE, NO_REWRITE, POSTPONED, MOVE, SHARD_LOST, VOTE_LOST -> false;
         };
     boolean interrupted = outcome.isInterruptedVoteTimeout() && hasQuorumLossBefore(outcome);
-    if (!intended && !interrupted && !isCausedByFullDisk(outcome) && !FAULT_REASON.matcher(reason).find()) {
+    if (!intended
+        && !interrupted
+        && !isCausedByFullDisk(outcome)
+        && !FAULT_REASON.matcher(reason).find()) {
       violations.add(new Violation("P9", "a change failed without a documented cause: " + outcome));
     }
   }
