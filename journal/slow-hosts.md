@@ -50,6 +50,9 @@ The final code also requires idle processors on the machine. The shard's median 
 The same machine caused no suspension and no handover on the other nodes of these runs, or in a cluster of six shards with a zone paused.
 A run with 0.2 processors and no idle ones for the standbys caused none either, as intended. Nothing was measured on separate hosts.
 
+`lockstep chaos --seed 11 --duration 200s` had 38 faults, among them five starved nodes and two slow disks, and no violation. A run with
+four full disks as the only shard faults lost no write. Its 28 changes with `53100` were flagged, so the checker now accepts that error around a full disk.
+
 ## Not solved
 
 - A standby's host whose processors are all in bulk work offers none, although that work would yield.
