@@ -101,6 +101,9 @@ restorable point followed 23 s after space was freed, with an automatic base bac
 Compression therefore runs on two further threads, which leaves `pg_basebackup` as the limit, at 430 MB/s. The `restore` command, which passes the rows through TLS twice, now
 uses the optimizing compiler. Neither gain has been timed on a quiet machine, and the target of 250 MB/s has not been shown.
 
+One run after both changes, with 456 MB on PostgreSQL 18 at a load average of 70 to 100: the backup streamed for about 1 s of the command's 3.9 s, and its WAL sender was in the bulk cgroup.
+The restore took 13.5 s, of which staging took about 4 s. The partition's 920,000 rows were copied at 81,000 rows/s; an earlier run of 230,000 rows on PostgreSQL 15 had 18,000.
+
 The script's first version measured a backup of 2 MB for 120 MB of rows: they were still in the standby's buffers, and the restore replayed them. It now runs a checkpoint first.
 
 ## S3
