@@ -85,6 +85,10 @@ The first two runs before lost up to 13 cores to steal time, so they overstate t
 In all three runs after, the longest write came in the last second, with the swap and the first `DROP TABLE`. Delaying that drop would only move it out
 of the measurement. PostgreSQL truncates all files of a table at once, and punching holes beforehand would destroy data if a failover lost the swap.
 
+Eight more runs of a later build, on another such machine, had a p99 of 309, 38, 34, 36, 81, 41, 31 and 34 ms, and longest writes of 401, 74, 70, 71, 133, 82, 66 and 77 ms.
+The first took 19.6 s and the others 8.8 to 10.1. **The median p99 of all eleven is 41 ms, but one had a write over 250 ms.** On each machine the first run
+was the slowest, for a reason that we did not find. These runs did not check the clients' writes, and did not alternate with `db3fff21`.
+
 ## The checkpoint after a move
 
 A move's new owner [wrote 400 MiB/s for two seconds](parallel-moves-profile.md). Plain PostgreSQL shows the same shape: 3.5 million rows in shared buffers, two
