@@ -112,7 +112,7 @@ final class CheckpointTuner implements AutoCloseable {
       Schedule applied =
           appliedSchedules.getOrDefault(
               shardId, new Schedule(equalShareBytes, WalBudget.MIN_COMPLETION_TARGET));
-      if (differs(schedule.maxWalBytes(), applied.maxWalBytes())
+      if (differs((double) schedule.maxWalBytes(), (double) applied.maxWalBytes())
           || differs(1 + schedule.completionTarget(), 1 + applied.completionTarget())) {
         applySchedule(shardId, entry.getValue(), schedule);
       }

@@ -73,7 +73,9 @@ final class WalBudget {
         replayRates.getOrDefault(shardId, ASSUMED_REPLAY_BYTES_PER_SECOND)
             * MAX_REPLAY_TIME.toSeconds();
     double limitBytes =
-        Math.min(computeLimitBytes(shardId, walBytes, freeDiskBytes, nowNanos), replayableBytes);
+        Math.min(
+            (double) computeLimitBytes(shardId, walBytes, freeDiskBytes, nowNanos),
+            replayableBytes);
     if (getRate(shardId, nowNanos) <= QUIET_WRITES_PER_SECOND) {
       return new Schedule(Math.round(limitBytes), MIN_COMPLETION_TARGET);
     }
