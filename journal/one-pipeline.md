@@ -65,3 +65,12 @@ It now returns at once for the agent's functions in a change's namespaces. `reco
 
 Begin is unchanged. Only `ATTACH PARTITION` is quadratic, and creating partitions later would move that cost to the build. The larger, linear cost
 is the empty indexes. Avoiding it means deriving each partition's index names and definitions without running the DDL on it, which is not built.
+
+## Speed
+
+`FrozenCopyBenchmark`, its first two builds only, alternating on an idle 32-core machine. WAL and disk bytes per row are unchanged. Moves were not timed.
+
+| | `4e1d0d1a`, s | `2fdd0077`, s |
+|---|--:|--:|
+| Stream | 6.9, 6.4, 6.3 | 6.7, 6.3, 6.4 |
+| Chunks | 8.8, 8.7, 8.6 | 8.1, 8.9, 8.8 |
