@@ -204,8 +204,10 @@ class CopyModelTest {
 
   /** The change may fail, and is then repeated. Otherwise it must not lose the write. */
   private void bypassCapture(ChangePlan plan) throws Exception {
+    // ACCESS EXCLUSIVE would deadlock with a writer of p0, which locks t after p0 to load the
+    // partition constraint.
     table.executeOnBoth(
-        "DO 'BEGIN LOCK t; END'; ALTER TABLE p0 DISABLE TRIGGER USER; %s; SET CONSTRAINTS ALL IMMEDIATE; ALTER TABLE p0 ENABLE TRIGGER USER"
+        "DO 'BEGIN LOCK t IN SHARE ROW EXCLUSIVE MODE; END'; ALTER TABLE p0 DISABLE TRIGGER USER; %s; SET CONSTRAINTS ALL IMMEDIATE; ALTER TABLE p0 ENABLE TRIGGER USER"
             .formatted(generator.generateHotRowUpdate()));
     waitUntil(() -> tryStep(this::prepareChanges) || findFailure().isPresent());
     if (findFailure().isPresent()) {
