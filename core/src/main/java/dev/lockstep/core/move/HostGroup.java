@@ -48,7 +48,7 @@ final class HostGroup {
   private final List<Sample> samples = new ArrayList<>(List.of(new Sample(0, 0)));
   private List<Build> builds = List.of();
   private long sampledAtMillis;
-  private long maxRunningCount;
+  private int maxRunningCount;
 
   /** Divides the shards of {@code loads}, by id, into groups without a common host. */
   static List<HostGroup> groupShards(Map<Integer, BuildLoad> loads) {
@@ -95,7 +95,8 @@ final class HostGroup {
       }
     }
     builds = currentBuilds;
-    maxRunningCount = Math.max(maxRunningCount, builds.stream().filter(Build::isRunning).count());
+    maxRunningCount =
+        Math.max(maxRunningCount, (int) builds.stream().filter(Build::isRunning).count());
     sampledAtMillis = nowMillis;
   }
 

@@ -184,7 +184,9 @@ final class SchedulingRound {
 
   private boolean tryRelieveLastGroup(List<GroupForecast> sources) {
     GroupForecast source =
-        sources.stream().max(Comparator.comparing(GroupForecast::getFinishSeconds)).orElse(null);
+        sources.stream()
+            .max(Comparator.comparingDouble(GroupForecast::getFinishSeconds))
+            .orElse(null);
     if (source == null || !source.getIncoming().isEmpty()) {
       return false;
     }
@@ -229,7 +231,7 @@ final class SchedulingRound {
     return source.getGroup().getBuilds().stream()
         .filter(build -> build.isMovable() && !excludedPartitionIds.contains(build.partitionId()))
         .sorted(
-            Comparator.comparing((Build build) -> build.maxCompletedWork() / build.work())
+            Comparator.comparingDouble((Build build) -> build.maxCompletedWork() / build.work())
                 .thenComparing(Build::rowCount, Comparator.reverseOrder())
                 .thenComparing(build -> !ownerIds.containsKey(build.partitionId())))
         .toList();
@@ -247,7 +249,7 @@ final class SchedulingRound {
         .filter(target -> target.hasSpace(computeBytes(build)))
         .filter(target -> canServe(target.getGroup(), source.getGroup(), build))
         .filter(target -> findTargetShard(target, build).isPresent())
-        .min(Comparator.comparing(target -> target.computeFinishWith(build)));
+        .min(Comparator.comparingDouble(target -> target.computeFinishWith(build)));
   }
 
   /** The target inherits the clients of a busy partition. */

@@ -28,6 +28,8 @@ public final class Repository {
   private static final int MAX_INTERLEAVED_POINTS = 60;
 
   /**
+   * The schedule of base backups and their expiry.
+   *
    * @param retention how far back times stay restorable
    * @param backupInterval the age of a shard's last base backup at which it takes the next
    */

@@ -111,6 +111,8 @@ public final class RepositoryMethods {
   public record ExportRequest(UUID exportId, ExportStep step, ExportedPartition partition) {}
 
   /**
+   * The progress of an export, with its next rows.
+   *
    * @param base64Rows the next whole rows in the text format of COPY; can be empty
    * @param totalRowCount null before the last rows
    */
