@@ -27,7 +27,7 @@ The coordinator decides, because it already has the replies of all three nodes. 
 ## What the simulation found
 
 - **A suspension hid the fault.** If bulk work alone overloads the disk, each suspension ends the slow writes, and each resumption brings them
-  back. The slow time never added up to a handover. A relapse within 10 s now counts for 1.5 s.
+  back. The slow time never added up to a handover. So repeated relapses count too.
 - **Two coordinators made the hosts alternate.** The first design allowed one handover per shard in five minutes, in the planner's memory. Now the
   node keeps its quarantine, and no shard with a quarantined standby hands over. The price is that a second slow host of a triple keeps its primary.
 
@@ -52,6 +52,18 @@ A run with 0.2 processors and no idle ones for the standbys caused none either, 
 
 `lockstep chaos --seed 11 --duration 200s` had 38 faults, among them five starved nodes and two slow disks, and no violation. A run with
 four full disks as the only shard faults lost no write. Its 28 changes with `53100` were flagged, so the checker now accepts that error around a full disk.
+
+## Needless handovers at full size
+
+In a change on 120 hosts, 27 suspended bulk work and two handed over, with median writes of 81 and 106 ms. The suspensions had mostly helped, but
+three relapses alone reached the score of a handover, and slow time before a suspension counted like slow time during it. Both successors
+suspended bulk work 2 s later, with writes of 57 and 851 ms: a standby flushes fast because it has no clients. One shard returned 40 s later.
+That was the ordinary return to the preferred node after the change, whose host had never been slow and so passed its tests.
+
+A handover now has a score of its own. It counts writes of 200 ms from one second after a suspension began, and faster writes reduce it at the full rate.
+The successor's own primaries must write four times as fast. Ignoring relapses altogether would leave a disk of 15 MiB/s stalling its clients
+every few seconds for hours, so five consecutive ones with writes of 500 ms still count. `SlowHostSimulation` has four new scenarios; the earlier rule
+was run on three, and failed each. The measurements above predate this rule.
 
 ## Not solved
 

@@ -22,6 +22,12 @@ answering majority has seen.
 Our first rule was wrong. A silent leader may have read its commit index before the shard's election, and confirm its term only after the
 answers. So the answers must come from one term and include its leader. Without them the new primary waits 2.2 s, as before.
 
+The argument, for a lease that a silent replica grants after the answering majority has been read in term T. Its read asks a leader, which asks a majority,
+and so involves an answering replica. If that request preceded the replica's answer, it is recorded, and the lease began before it. A restarted replica reports its
+start instead. If it followed, the leader is either the answering one or of a later term, and reads a commit index that includes the shard's election. Such a read
+grants the old primary nothing. Release 0.2.0 sends the names that the records need. An age is measured on one clock and only ever underestimated, so the allowance for drift
+is the same as before.
+
 We rejected sending the shard ids with each confirmation: it would put more data into every read to save time in a rare failure.
 
 ## Results

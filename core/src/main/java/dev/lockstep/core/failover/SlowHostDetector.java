@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the primaries whose writes are slow because of their host. That requires three things at
  * once: slow writes, a host that delivers little of a resource for which the node waits, and a
- * standby whose host has that resource to spare. Times are monotonic milliseconds. Not thread-safe.
- * See journal/slow-hosts.md.
+ * standby whose host has that resource to spare. The host then suspends bulk work, and hands over
+ * only if that does not help. Times are monotonic milliseconds. Not thread-safe. See
+ * journal/slow-hosts.md.
  */
 final class SlowHostDetector {
   private static final long SLOW_WRITE_MILLIS = 50;
@@ -22,17 +23,26 @@ final class SlowHostDetector {
 
   // The thresholds of a shard's score, which is the slow time less a fraction of the other time.
   private static final long SUSPENSION_SCORE = 400;
-  private static final long HANDOVER_SCORE = 4_500;
 
   /** A suspension that has not helped by this score ends, so that the change can finish. */
   private static final long MAX_SCORE = 30_000;
 
-  /**
-   * Added if writes are slow again this soon after a suspension: the host cannot bear bulk work.
-   */
-  private static final long RELAPSE_SCORE = 1_500;
+  /** A switchover delays writes by seconds, which a shorter delay does not justify. */
+  private static final long HANDOVER_WRITE_MILLIS = 200;
 
+  /** The successor's own primaries must write this many times as fast. */
+  private static final int MIN_SPEEDUP = 4;
+
+  /** The start of a suspension, in which the disk still has a queue of bulk writes. */
+  private static final long SETTLING_MILLIS = 1_000;
+
+  private static final long HANDOVER_SCORE = 3_500;
+
+  // Suspensions have not helped either if this many in a row end in a stall within RELAPSE_MILLIS.
+  private static final int MAX_RELAPSE_COUNT = 5;
+  private static final long STALLED_WRITE_MILLIS = 500;
   private static final long RELAPSE_MILLIS = 10_000;
+
   private static final double RECOVERY_RATE = 0.2;
 
   /** A pause of the caller is no evidence. */
@@ -50,6 +60,12 @@ final class SlowHostDetector {
   private static final class History {
     long term;
     double score;
+
+    /** Like {@link #score}, for the delays that persist during a suspension. */
+    double handoverScore;
+
+    int relapseCount;
+    long suspensionStartMillis;
     long updatedMillis;
     long measurementEndMillis = Long.MIN_VALUE;
     long suspensionEndMillis = Long.MIN_VALUE;
@@ -76,6 +92,8 @@ final class SlowHostDetector {
     if (history.term != placement.term()) {
       history.term = placement.term();
       history.score = 0;
+      history.handoverScore = 0;
+      history.relapseCount = 0;
       history.slowness = null;
     }
     String primary = placement.primary();
@@ -92,31 +110,35 @@ final class SlowHostDetector {
         Math.max(
             status.commitDelayMillis(),
             report.writeDelayMillis().getOrDefault(placement.shardId(), 0L));
+    boolean isHostSlow = false;
     Set<String> successors = new TreeSet<>();
     if (delayMillis >= SLOW_WRITE_MILLIS) {
       history.measurementEndMillis = nowMillis + MEASUREMENT_MILLIS;
       for (String candidate : candidates) {
-        Slowness slowness = compareHosts(report, reports.get(candidate), delayMillis);
-        if (slowness != null) {
-          successors.add(candidate);
+        HostReport standby = reports.get(candidate);
+        Slowness slowness = standby == null ? null : compareHosts(report, standby, delayMillis);
+        if (standby != null && slowness != null) {
+          isHostSlow = true;
           history.slowness = slowness;
+          if (justifiesHandover(standby, delayMillis)) {
+            successors.add(candidate);
+          }
         }
       }
     }
-    history.score += successors.isEmpty() ? -RECOVERY_RATE * stepMillis : stepMillis;
+    history.score += isHostSlow ? stepMillis : -RECOVERY_RATE * stepMillis;
     history.score = Math.clamp(history.score, 0, 2 * MAX_SCORE);
+    if (isHostSlow && history.score >= SUSPENSION_SCORE && history.score < MAX_SCORE) {
+      extendSuspension(history, delayMillis, nowMillis);
+    }
+    updateHandoverScore(history, delayMillis, !successors.isEmpty(), stepMillis, nowMillis);
     Slowness slowness = history.slowness;
     if (successors.isEmpty() || slowness == null) {
       return Optional.empty();
     }
-    if (history.score >= SUSPENSION_SCORE && history.score < MAX_SCORE) {
-      if (nowMillis >= history.suspensionEndMillis
-          && nowMillis - RELAPSE_MILLIS < history.suspensionEndMillis) {
-        history.score += RELAPSE_SCORE;
-      }
-      history.suspensionEndMillis = nowMillis + SUSPENSION_MILLIS;
-    }
-    if (history.score < HANDOVER_SCORE
+    boolean relapses =
+        history.relapseCount >= MAX_RELAPSE_COUNT && nowMillis < history.suspensionEndMillis;
+    if ((history.handoverScore < HANDOVER_SCORE && !relapses)
         || nowMillis < history.nextHandoverMillis
         || hasQuarantinedStandby(placement, reports)
         || !canElectQuickly(placement, status, statuses)) {
@@ -131,6 +153,40 @@ final class SlowHostDetector {
             primary + " is slow: " + slowness.reason(),
             successors,
             nowMillis + RESIGNATION_TIMEOUT_MILLIS));
+  }
+
+  private static void extendSuspension(History history, long delayMillis, long nowMillis) {
+    if (nowMillis >= history.suspensionEndMillis) {
+      boolean relapses =
+          delayMillis >= STALLED_WRITE_MILLIS
+              && nowMillis - RELAPSE_MILLIS < history.suspensionEndMillis;
+      history.relapseCount = relapses ? history.relapseCount + 1 : 0;
+      history.suspensionStartMillis = nowMillis;
+    }
+    history.suspensionEndMillis = nowMillis + SUSPENSION_MILLIS;
+  }
+
+  private static void updateHandoverScore(
+      History history, long delayMillis, boolean hasSuccessor, long stepMillis, long nowMillis) {
+    boolean isSuspended =
+        nowMillis < history.suspensionEndMillis
+            && nowMillis - history.suspensionStartMillis >= SETTLING_MILLIS;
+    if (delayMillis < HANDOVER_WRITE_MILLIS) {
+      history.handoverScore -= stepMillis;
+    } else if (!hasSuccessor) {
+      history.handoverScore -= RECOVERY_RATE * stepMillis;
+    } else if (isSuspended || history.score >= MAX_SCORE) {
+      history.handoverScore += stepMillis;
+    }
+    history.handoverScore = Math.clamp(history.handoverScore, 0, 2 * HANDOVER_SCORE);
+  }
+
+  /** Spare capacity is no proof for a host that has slow writes of its own. */
+  private static boolean justifiesHandover(HostReport standby, long delayMillis) {
+    return delayMillis >= HANDOVER_WRITE_MILLIS
+        && standby.slowness() == null
+        && standby.writeDelayMillis().values().stream()
+            .allMatch(millis -> MIN_SPEEDUP * millis <= delayMillis);
   }
 
   /** Returns whether the nodes of {@code shardId} must measure their hosts. */
@@ -148,9 +204,9 @@ final class SlowHostDetector {
   }
 
   private static @Nullable Slowness compareHosts(
-      HostReport primary, @Nullable HostReport standby, long delayMillis) {
+      HostReport primary, HostReport standby, long delayMillis) {
     HostLoad load = primary.load();
-    HostLoad offer = standby == null ? null : standby.load();
+    HostLoad offer = standby.load();
     if (load == null || offer == null || offer.disk().isSlow() || offer.processors().isStarved()) {
       return null;
     }

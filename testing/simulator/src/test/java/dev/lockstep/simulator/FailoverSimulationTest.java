@@ -26,7 +26,7 @@ class FailoverSimulationTest {
 
   @Test
   void replacesOnlySlowAndUnreachablePrimaries() {
-    SeedRunner.Summary summary = SeedRunner.runSeeds(1, 400, SlowHostSimulation::run);
+    SeedRunner.Summary summary = SeedRunner.runSeeds(1, 600, SlowHostSimulation::run);
     assertThat(summary.failures())
         .as("replay with bin/simulate --slow-hosts --trace --seed SEED")
         .isEmpty();
@@ -34,6 +34,10 @@ class FailoverSimulationTest {
         .containsKeys(
             "slow primary",
             "slow disk under bulk work",
+            "disk saturated by bulk work",
+            "disk stalled in bursts",
+            "slightly delayed writes",
+            "delayed writes on every host",
             "overloaded shard",
             "stolen processors",
             "saturated machine",

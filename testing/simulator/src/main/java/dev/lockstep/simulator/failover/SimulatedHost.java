@@ -32,6 +32,14 @@ final class SimulatedHost {
   /** What bulk work adds on any replica, unless the host suspends it. */
   double bulkBytesPerSecond;
 
+  /** The latency of a write, and of a flush, while the host lacks the resource. */
+  long slowWriteMillis = 800;
+
+  double slowFlushMillis = 500;
+
+  /** The latency of the writes of another shard, whose primary this host holds. */
+  long otherShardWriteMillis = 5;
+
   SimulatedHost(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
@@ -51,7 +59,7 @@ final class SimulatedHost {
     boolean lacksCores = requiredCores > cores;
     boolean lacksDisk = requiredBytes > bytesPerSecond;
     double usedCores = addNoise(Math.min(cores, requiredCores));
-    double flushMillis = addNoise(lacksDisk ? 500 : 2);
+    double flushMillis = addNoise(lacksDisk ? slowFlushMillis : 2);
     HostLoad load =
         new HostLoad(
             new HostLoad.Processors(
@@ -63,7 +71,9 @@ final class SimulatedHost {
             new HostLoad.Disk(
                 flushMillis, flushMillis, addNoise(Math.min(bytesPerSecond, requiredBytes))));
     return new HostReport(
-        isPrimary ? Map.of(0, lacksCores || lacksDisk ? 800L : 5L) : Map.of(),
+        isPrimary
+            ? Map.of(0, lacksCores || lacksDisk ? slowWriteMillis : 5L)
+            : Map.of(1, otherShardWriteMillis),
         state.measuresLoad(nowMillis) ? load : null,
         state.findSlowness(nowMillis).orElse(null));
   }

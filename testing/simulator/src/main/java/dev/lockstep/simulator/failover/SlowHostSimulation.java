@@ -37,13 +37,17 @@ public final class SlowHostSimulation {
   /** Runs one seed and throws on the first violation. */
   public static void run(Scheduler scheduler) {
     SlowHostSimulation scenario = new SlowHostSimulation(scheduler);
-    switch (scheduler.drawInt(8)) {
+    switch (scheduler.drawInt(12)) {
       case 0, 1 -> scenario.slowPrimary();
       case 2 -> scenario.slowDiskUnderBulkWork();
       case 3 -> scenario.overloadShard();
       case 4 -> scenario.stealProcessors();
       case 5 -> scenario.saturateMachine();
       case 6 -> scenario.overloadSmallDisks();
+      case 7 -> scenario.saturateDisksWithBulkWork();
+      case 8 -> scenario.stallDiskInBursts();
+      case 9 -> scenario.delayWritesSlightly();
+      case 10 -> scenario.delayWritesOnEveryHost();
       default -> scenario.partitionGateways();
     }
     scenario.restoreHosts();
@@ -73,6 +77,51 @@ public final class SlowHostSimulation {
     awaitSuspension();
     awaitHandover(60_000);
     checkElectionCount(0, "a slow host received its primary again");
+  }
+
+  /** Only the primary's disk shows the load, and each suspension ends its moderate delays. */
+  private void saturateDisksWithBulkWork() {
+    scheduler.recordEvent("disk saturated by bulk work");
+    preferredHost.bytesPerSecond = 35 << 20;
+    preferredHost.bulkBytesPerSecond = 30 << 20;
+    preferredHost.slowWriteMillis = 60 + scheduler.drawInt(340);
+    preferredHost.slowFlushMillis = 60 + scheduler.drawInt(200);
+    awaitSuspension();
+    checkElectionCount(0, "a host failed over although each suspension helped");
+  }
+
+  /** The write-back of bulk work stalls a disk for up to 3 s, beyond the start of a suspension. */
+  private void stallDiskInBursts() {
+    scheduler.recordEvent("disk stalled in bursts");
+    long term = simulation.getPlacement().term();
+    for (int index = 0; index < 3; index++) {
+      preferredHost.bytesPerSecond = 5 << 20;
+      scheduler.runFor(1_000 + scheduler.drawInt(2_000));
+      preferredHost.bytesPerSecond = SimulatedHost.DISK_BYTES_PER_SECOND;
+      scheduler.runFor(6_000 + scheduler.drawInt(6_000));
+    }
+    checkInvariant(
+        simulation.getPlacement().term() == term,
+        "short stalls of a disk caused a failover",
+        simulation.getPlacement());
+  }
+
+  /** A switchover delays writes by seconds, and would gain tens of milliseconds. */
+  private void delayWritesSlightly() {
+    scheduler.recordEvent("slightly delayed writes");
+    preferredHost.bytesPerSecond = 15 << 20;
+    preferredHost.slowWriteMillis = 50 + scheduler.drawInt(100);
+    preferredHost.slowFlushMillis = 60;
+    awaitSuspension();
+    checkElectionCount(0, "a host failed over for a slight delay");
+  }
+
+  private void delayWritesOnEveryHost() {
+    scheduler.recordEvent("delayed writes on every host");
+    hosts.forEach(host -> host.otherShardWriteMillis = 300 + scheduler.drawInt(500));
+    preferredHost.bytesPerSecond = 15 << 20;
+    awaitSuspension();
+    checkElectionCount(0, "a shard moved to a host whose own writes are slow");
   }
 
   private void overloadShard() {
