@@ -15,8 +15,11 @@ final class StarvationGuard {
   /** The work is starved if it gets less than this fraction of the processors that it could use, */
   private static final double MIN_DEMAND_FRACTION = 1.0 / 3;
 
-  /** and less than this fraction of the host's, because its processes also delay each other. */
-  private static final double MIN_HOST_FRACTION = 1.0 / 4;
+  /**
+   * and less than this fraction of the host's. Its processes also delay each other, and the relay
+   * and replication that they cause take most of a small host. See journal/scheduled-profile.md.
+   */
+  private static final double MIN_HOST_FRACTION = 1.0 / 16;
 
   private final int processorCount;
   private long windowMillis;

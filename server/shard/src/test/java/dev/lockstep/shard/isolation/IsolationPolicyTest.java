@@ -60,7 +60,7 @@ class IsolationPolicyTest {
 
   /** The host has two processors, and each sample covers 50 ms. */
   @ParameterizedTest
-  @CsvSource({"2, 1, true", "1, 45, false", "8, 70, false", "0, 0, false"})
+  @CsvSource({"2, 1, true", "1, 45, false", "8, 70, false", "4, 20, false", "0, 0, false"})
   void onlyStarvedWorkGetsNormalPriority(int runnableCount, long usedMillis, boolean expected) {
     StarvationGuard guard = new StarvationGuard(2);
     long boostedCount =
