@@ -19,3 +19,7 @@ rows, so the fixes stay. No test shows these waits.
 It remains open while the drop's shard stalls, in two cases. A plain `INSERT` waits for no prepared transaction, so its triggers store old values.
 A transaction that also creates a partition still names one shard. `TransactionIsolationTest.runsTheRoutinesOfADelayedDropAfterOtherDdlOrInAnInsert`
 is expected to fail.
+
+**It was narrowed again** when a transaction's partition creations and drops became one catalog command. Its writes commit right after that command,
+without waiting for the stalled shard, so the shards differ only during that commit. A transaction that also creates a sharded table still
+has the drop as a step of its own, and the test now uses that form.

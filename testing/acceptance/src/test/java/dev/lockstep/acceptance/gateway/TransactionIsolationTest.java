@@ -530,7 +530,7 @@ class TransactionIsolationTest {
       delimiter = '|',
       textBlock =
           """
-          toll | CREATE TABLE toll_log_3 PARTITION OF toll_log FOR VALUES FROM (3000) TO (4000); | SELECT get_toll() FROM %s
+          toll | CREATE TABLE toll_archive (id int PRIMARY KEY) PARTITION BY RANGE (id); | SELECT get_toll() FROM %s
           duty | '' | INSERT INTO %s (id, amount) VALUES (%d + 1, get_duty()) RETURNING amount
           """)
   void runsTheRoutinesOfADelayedDropAfterOtherDdlOrInAnInsert(
