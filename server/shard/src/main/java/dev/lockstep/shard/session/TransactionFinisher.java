@@ -15,6 +15,7 @@ import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.ReceiptKey;
 import dev.lockstep.wire.link.TransactionAction;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -52,13 +53,16 @@ final class TransactionFinisher implements AutoCloseable {
 
   /** PostgreSQL exempts the deferred checks of a COMMIT from statement_timeout. */
   private static final String RUN_DEFERRED_CHECKS =
-      "SET LOCAL statement_timeout = 0; SET CONSTRAINTS ALL IMMEDIATE";
+      "SET LOCAL statement_timeout = 0; SET CONSTRAINTS ALL IMMEDIATE; SHOW transaction_read_only";
 
   private final ShardResources resources;
   private final GatedSession session;
 
   /** The transaction that this link may have prepared and has not finished. */
   private @Nullable String preparedId;
+
+  /** The access mode after the latest deferred checks. A routine can change it after a write. */
+  private boolean readOnly;
 
   TransactionFinisher(ShardResources resources, GatedSession session) {
     this.resources = resources;
@@ -99,17 +103,14 @@ final class TransactionFinisher implements AutoCloseable {
       throws IOException {
     BackendConnection connection = lease.getConnection();
     SessionEffects.Level level = session.getEffects().confirmLevel();
-    List<BoundStatement> script = beginCommitScript(receiptKey);
     // Input in an idle transaction is the error of a terminated backend.
     if (level == SessionEffects.Level.ANY
         || session.mayLackWal()
         || connection.hasSetting("synchronous_commit")
         || connection.hasAvailableInput()) {
-      if (session.mayLackWal()) {
-        script.add(REPLICATE_SEQUENCES);
-      }
-      commitTransaction(lease, () -> runSynchronously(lease, script, ConnectionLease.COMMIT));
+      commitTransaction(lease, () -> commitAfterChecks(lease, receiptKey));
     } else {
+      List<BoundStatement> script = beginCommitScript(receiptKey);
       if (level != SessionEffects.Level.NONE) {
         script.add(DISCARD_SEQUENCES);
       }
@@ -117,6 +118,26 @@ final class TransactionFinisher implements AutoCloseable {
       commitTransaction(lease, false, () -> connection.runStatements(script));
       session.getEffects().clear();
     }
+  }
+
+  private void commitAfterChecks(ConnectionLease lease, @Nullable ReceiptKey receiptKey)
+      throws IOException {
+    if (readOnly && receiptKey != null) {
+      try {
+        resources.getReceipts().waiveReceipt(receiptKey);
+      } catch (SQLException failure) {
+        lease.getConnection().runScript("ROLLBACK");
+        throw new LinkException(
+            LinkException.Kind.ABORTED,
+            "shard %d cannot record a commit: %s"
+                .formatted(resources.getShardId(), failure.getMessage()));
+      }
+    }
+    List<BoundStatement> script = beginCommitScript(readOnly ? null : receiptKey);
+    if (session.mayLackWal()) {
+      script.add(REPLICATE_SEQUENCES);
+    }
+    runSynchronously(lease, script, ConnectionLease.COMMIT);
   }
 
   /** Returns a mutable list of the statements that store the receipt {@code receiptKey}. */
@@ -193,7 +214,7 @@ final class TransactionFinisher implements AutoCloseable {
       if (mayHaveDeferredChecks) {
         // They can wait for locks, and a commit cannot be cancelled. This round trip also
         // makes a backend that was terminated while idle a rollback, not an unknown outcome.
-        lease.getConnection().runScript(RUN_DEFERRED_CHECKS);
+        readOnly = lease.getConnection().queryValues(RUN_DEFERRED_CHECKS).contains("on");
       }
       lease.runCommit(command);
     } catch (PostgresException error) {

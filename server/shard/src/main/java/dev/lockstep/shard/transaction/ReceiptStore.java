@@ -99,6 +99,8 @@ public final class ReceiptStore implements AutoCloseable {
 
   private record Request(long senderId, long requestId) {}
 
+  private record CommitRecord(boolean isFence, boolean isWaiver) {}
+
   private final DecisionStore decisions;
   private final PeriodicTask deletion;
   private final AtomicBoolean mayHaveReceipts = new AtomicBoolean(true);
@@ -146,15 +148,32 @@ public final class ReceiptStore implements AutoCloseable {
             Formats.TEXT));
   }
 
+  /**
+   * Records that the session's commit {@code key} will store no receipt, so that its outcome is
+   * unknown. Throws if it is fenced. The record precedes that commit in the WAL, so no failover
+   * keeps the commit alone.
+   */
+  public void waiveReceipt(ReceiptKey key) throws SQLException {
+    mayHaveReceipts.set(true);
+    decisions.callWithConnection(
+        connection ->
+            Jdbc.update(
+                connection,
+                "INSERT INTO lockstep_transaction.receipt_v1 VALUES (?, ?, false, NULL, '')",
+                key.timestamp(),
+                key.senderId()));
+  }
+
   /** Fences the requests {@code keys}, and returns their receipts in the same order. */
   public List<Receipt> resolveRequests(List<ReceiptKey> keys) throws SQLException {
     List<Receipt> receipts =
         decisions.callWithConnection(
             connection -> {
               Map<Request, byte[]> replies = new HashMap<>();
+              Set<ReceiptKey> waivedKeys = new HashSet<>();
               List<ReceiptKey> commitKeys = keys.stream().filter(key -> !key.isBatched()).toList();
               Jdbc.runInTransaction(
-                  connection, transaction -> resolveCommits(transaction, commitKeys, replies));
+                  connection, transaction -> resolveCommits(transaction, commitKeys, replies, waivedKeys));
               resolveBatches(
                   connection, keys.stream().filter(ReceiptKey::isBatched).toList(), replies);
               long horizon =
@@ -162,7 +181,7 @@ public final class ReceiptStore implements AutoCloseable {
                       connection,
                       "SELECT sent_at FROM lockstep_transaction.receipt_horizon_v1",
                       row -> row.getLong(1));
-              return keys.stream().map(key -> createReceipt(key, replies, horizon)).toList();
+              return keys.stream().map(key -> waivedKeys.contains(key) ? new Receipt(WriteOutcome.UNKNOWN, NO_REPLY) : createReceipt(key, replies, horizon)).toList();
             });
     decisions.confirmReplication();
     return receipts;
@@ -177,18 +196,22 @@ public final class ReceiptStore implements AutoCloseable {
 
   /** The conflict waits for a transaction that has stored the receipt and has not ended. */
   private static void resolveCommits(
-      Connection connection, List<ReceiptKey> keys, Map<Request, byte[]> replies)
+      Connection connection, List<ReceiptKey> keys, Map<Request, byte[]> replies, Set<ReceiptKey> waivedKeys)
       throws SQLException {
     for (ReceiptKey key : keys) {
-      if (!Jdbc.queryOne(
+      CommitRecord stored = Jdbc.queryOne(
           connection,
           """
           INSERT INTO lockstep_transaction.receipt_v1 AS receipt VALUES (?, ?, true)
-          ON CONFLICT (sent_at, id) DO UPDATE SET is_fence = receipt.is_fence RETURNING is_fence
+          ON CONFLICT (sent_at, id) DO UPDATE SET is_fence = receipt.is_fence
+          RETURNING is_fence, replies IS NOT NULL
           """,
-          row -> row.getBoolean(1),
+          row -> new CommitRecord(row.getBoolean(1), row.getBoolean(2)),
           key.timestamp(),
-          key.senderId())) {
+          key.senderId());
+      if (stored.isWaiver()) {
+        waivedKeys.add(key);
+      } else if (!stored.isFence()) {
         replies.put(new Request(key.senderId(), 0), NO_REPLY);
       }
     }

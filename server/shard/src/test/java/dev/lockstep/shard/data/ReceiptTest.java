@@ -140,6 +140,33 @@ class ReceiptTest {
     assertThat(SHARD.queryDirectly(QUERY_VALUE)).isEqualTo(14);
   }
 
+  @Test
+  void commitsAfterARoutineHasMadeTheTransactionReadOnly() throws Exception {
+    commitAsReadOnly();
+    assertThat(SHARD.queryDirectly(QUERY_VALUE)).isEqualTo(7);
+  }
+
+  @Test
+  void doesNotTakeACommitWithoutAReceiptForARollback() throws Exception {
+    SHARD.setReplicating(false);
+    Future<LinkException> failure =
+        startTask(() -> catchThrowableOfType(LinkException.class, this::commitAsReadOnly));
+    SHARD.awaitValue("SELECT count(*)" + WAITING_COMMITS, 1);
+    lostLink.close();
+    SHARD.setReplicating(true);
+    SHARD.awaitValue(QUERY_VALUE, 7);
+    assertThat(readOutcome(failure.get().getReceiptKey())).isEqualTo(WriteOutcome.UNKNOWN);
+  }
+
+  private void commitAsReadOnly() throws Exception {
+    try (ShardSession session = DataPathFixture.openSession(lostLink, 1, Map.of())) {
+      session.executeSql("BEGIN");
+      SHARD.queryValue(session, WRITE, INCREMENT);
+      session.executeSql("DO 'BEGIN SET LOCAL transaction_read_only = on; END'").awaitCompletion();
+      session.commitWithReceipt(TransactionAction.COMMIT, "", new BitSet());
+    }
+  }
+
   private ReceiptKey loseLinkDuringCommit(boolean batched) throws Exception {
     SHARD.setReplicating(false);
     Future<LinkException> failure = startIncrement(batched);
