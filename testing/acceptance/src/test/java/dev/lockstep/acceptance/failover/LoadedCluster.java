@@ -28,12 +28,19 @@ final class LoadedCluster implements AutoCloseable {
   static final int SHARD_COUNT = 3;
   private static final LoadGenerator.Settings LOAD = new LoadGenerator.Settings(300, 8, 1);
 
-  final TestCluster cluster = new TestCluster(ClusterLayout.ofLocalNodes(SHARD_COUNT, 3, 3, 2, 1));
+  final TestCluster cluster;
   private EventTable table;
   private LoadGenerator traffic;
   private int tableCount;
 
-  LoadedCluster() throws IOException, InterruptedException {}
+  LoadedCluster() throws IOException, InterruptedException {
+    this(ClusterLayout.ofLocalNodes(SHARD_COUNT, 3, 3, 2, 1));
+  }
+
+  /** {@code layout} must have {@link #SHARD_COUNT} shards. */
+  LoadedCluster(ClusterLayout layout) throws IOException, InterruptedException {
+    cluster = new TestCluster(layout);
+  }
 
   /** Creates a table, starts traffic on it and returns the shard that takes most of the writes. */
   int startTraffic() throws Exception {
