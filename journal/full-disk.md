@@ -12,6 +12,8 @@
 | When the change's files have grown since the reserve was entered | Needs state that survives a failover, and keeps 100 GB of copies while the clients run out. |
 | Below the reserve, if the change's files exceed the remaining space | Chosen. It has no state, and the abort at least doubles the clients' space. |
 
+When other files left no space at all, that rule still aborted changes of under 1 MiB at once. The files must therefore also exceed 16 MiB, one WAL segment.
+
 The abort waits up to 30 s for checkpoints, unless less than 64 MiB remain. Bulk work stops earlier than that, by a twentieth of what it has copied,
 so that a long change can wait longer. A standby's free space is sampled twice a second, so the guard also subtracts the last two seconds' consumption.
 

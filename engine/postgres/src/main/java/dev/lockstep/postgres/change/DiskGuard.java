@@ -51,6 +51,9 @@ public final class DiskGuard {
   private static final Duration MAX_RECLAIM_TIME = Duration.ofSeconds(30);
 
   private static final long CRITICAL_BYTES = RESERVE_BYTES / 8;
+  /** An abort that frees less than one WAL segment does not help the clients. */
+  private static final long MIN_FREED_BYTES = 16L << 20;
+
   private static final Duration MIN_REBUILD_DELAY = Duration.ofSeconds(30);
   private static final Duration MAX_REBUILD_DELAY = Duration.ofHours(1);
 
@@ -149,7 +152,7 @@ public final class DiskGuard {
       LOG.debug("cannot measure the files of the change; the next call repeats it", failure);
       return;
     }
-    if (changeBytes > freeBytes) {
+    if (changeBytes > Math.max(freeBytes, MIN_FREED_BYTES)) {
       throw createFailure(
           freeBytes, "the copies and logs of the change occupy " + formatBytes(changeBytes));
     }

@@ -354,8 +354,21 @@ class CaptureHazardTest {
   }
 
   @Test
-  void copyThatTakesTheReserveFailsTheChangeAndNotTheWriters() throws Exception {
+  void smallCopySurvivesADiskThatOtherFilesFill() throws Exception {
     ChangeExecution change = table.startThrottledChange(DDL, 500);
+    table.getEnvironment().setFreeDiskBytes(0);
+    TableFixture.waitForDiskShortage(change);
+    // A change checks the reserve at least once a second.
+    Thread.sleep(2_000);
+    table.getEnvironment().setFreeDiskBytes(Long.MAX_VALUE);
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void copyThatTakesTheReserveFailsTheChangeAndNotTheWriters() throws Exception {
+    table.executeOnBoth("UPDATE t SET v = lpad(v, 1900, '0')");
+    table.executeOnBoth("INSERT INTO t SELECT day, id + " + ROW_COUNT + " + 1, v FROM t");
+    ChangeExecution change = table.buildChange("ALTER TABLE t ALTER n TYPE bigint");
     table.getEnvironment().setFreeDiskBytes(8_192);
     assertThat(waitForFailure(change).sqlState()).isEqualTo("53100");
     table.executeOnBoth("INSERT INTO t VALUES (0, -1, '1')");

@@ -372,9 +372,10 @@ class InPlaceChangeTest {
     table.abortAndCompare(change);
   }
 
-  @Test
-  void fullDiskSuspendsTheBuild() throws Exception {
-    table.getEnvironment().setFreeDiskBytes(DiskGuard.RESERVE_BYTES - 1);
+  @ParameterizedTest
+  @ValueSource(longs = {0, DiskGuard.RESERVE_BYTES - 1})
+  void fullDiskSuspendsTheBuild(long freeBytes) throws Exception {
+    table.getEnvironment().setFreeDiskBytes(freeBytes);
     ChangeExecution change = table.beginChange(DDL);
     change.startBuild();
     TableFixture.waitForDiskShortage(change);
@@ -409,6 +410,8 @@ class InPlaceChangeTest {
 
   @Test
   void indexesThatTakeTheReserveFailTheBuild() throws Exception {
+    table.executeOnBoth(
+        "INSERT INTO t SELECT 0, -id, repeat(md5(id::text), 12) FROM generate_series(1, 60000) id");
     ChangeExecution change = table.beginChange(DDL);
     change.startBuild();
     TableFixture.waitUntilReady(change);

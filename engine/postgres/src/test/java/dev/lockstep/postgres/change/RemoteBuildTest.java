@@ -259,7 +259,7 @@ class RemoteBuildTest {
   void fullDiskSuspendsTheMoveBeforeTheCopy() throws Exception {
     try (MoveFixture move = createFixture(10)) {
       move.beginChange("", Strategy.COPY);
-      move.getTable().getEnvironment().setFreeDiskBytes(DiskGuard.RESERVE_BYTES - 1);
+      move.getTable().getEnvironment().setFreeDiskBytes(0);
       move.getSource().startBuild();
       move.getTarget().startBuild();
       TableFixture.waitForDiskShortage(move.getTarget());
@@ -271,7 +271,7 @@ class RemoteBuildTest {
 
   @Test
   void incomingCopyThatTakesTheReserveFailsTheMove() throws Exception {
-    try (MoveFixture move = createFixture(10)) {
+    try (MoveFixture move = createFixture(400_000)) {
       move.buildChange("", Strategy.COPY);
       move.getTable().getEnvironment().setFreeDiskBytes(0);
       assertThat(waitForFailure(move.getTarget()).message()).contains("not enough disk space");
