@@ -51,6 +51,7 @@ public final class DiskGuard {
   private static final Duration MAX_RECLAIM_TIME = Duration.ofSeconds(30);
 
   private static final long CRITICAL_BYTES = RESERVE_BYTES / 8;
+
   /** An abort that frees less than one WAL segment does not help the clients. */
   private static final long MIN_FREED_BYTES = 16L << 20;
 

@@ -173,7 +173,8 @@ public final class ReceiptStore implements AutoCloseable {
               Set<ReceiptKey> waivedKeys = new HashSet<>();
               List<ReceiptKey> commitKeys = keys.stream().filter(key -> !key.isBatched()).toList();
               Jdbc.runInTransaction(
-                  connection, transaction -> resolveCommits(transaction, commitKeys, replies, waivedKeys));
+                  connection,
+                  transaction -> resolveCommits(transaction, commitKeys, replies, waivedKeys));
               resolveBatches(
                   connection, keys.stream().filter(ReceiptKey::isBatched).toList(), replies);
               long horizon =
@@ -181,7 +182,13 @@ public final class ReceiptStore implements AutoCloseable {
                       connection,
                       "SELECT sent_at FROM lockstep_transaction.receipt_horizon_v1",
                       row -> row.getLong(1));
-              return keys.stream().map(key -> waivedKeys.contains(key) ? new Receipt(WriteOutcome.UNKNOWN, NO_REPLY) : createReceipt(key, replies, horizon)).toList();
+              return keys.stream()
+                  .map(
+                      key ->
+                          waivedKeys.contains(key)
+                              ? new Receipt(WriteOutcome.UNKNOWN, NO_REPLY)
+                              : createReceipt(key, replies, horizon))
+                  .toList();
             });
     decisions.confirmReplication();
     return receipts;
@@ -196,19 +203,23 @@ public final class ReceiptStore implements AutoCloseable {
 
   /** The conflict waits for a transaction that has stored the receipt and has not ended. */
   private static void resolveCommits(
-      Connection connection, List<ReceiptKey> keys, Map<Request, byte[]> replies, Set<ReceiptKey> waivedKeys)
+      Connection connection,
+      List<ReceiptKey> keys,
+      Map<Request, byte[]> replies,
+      Set<ReceiptKey> waivedKeys)
       throws SQLException {
     for (ReceiptKey key : keys) {
-      CommitRecord stored = Jdbc.queryOne(
-          connection,
-          """
-          INSERT INTO lockstep_transaction.receipt_v1 AS receipt VALUES (?, ?, true)
-          ON CONFLICT (sent_at, id) DO UPDATE SET is_fence = receipt.is_fence
-          RETURNING is_fence, replies IS NOT NULL
-          """,
-          row -> new CommitRecord(row.getBoolean(1), row.getBoolean(2)),
-          key.timestamp(),
-          key.senderId());
+      CommitRecord stored =
+          Jdbc.queryOne(
+              connection,
+              """
+              INSERT INTO lockstep_transaction.receipt_v1 AS receipt VALUES (?, ?, true)
+              ON CONFLICT (sent_at, id) DO UPDATE SET is_fence = receipt.is_fence
+              RETURNING is_fence, replies IS NOT NULL
+              """,
+              row -> new CommitRecord(row.getBoolean(1), row.getBoolean(2)),
+              key.timestamp(),
+              key.senderId());
       if (stored.isWaiver()) {
         waivedKeys.add(key);
       } else if (!stored.isFence()) {

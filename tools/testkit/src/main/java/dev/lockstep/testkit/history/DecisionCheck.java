@@ -33,9 +33,12 @@ record DecisionCheck(History history, List<Violation> violations) {
       Pattern.compile(
           "^never submitted$|^57P03|had no reachable primary for|did not vote within|intent");
 
-  /** The refusal of a change that does not fit, and the abort of one whose files take the reserve. */
+  /**
+   * The refusal of a change that does not fit, and the abort of one whose files take the reserve.
+   */
   private static final Pattern FULL_DISK_REASON =
-      Pattern.compile("bytes of additional disk space|the copies and logs of the change occupy [1-9]");
+      Pattern.compile(
+          "bytes of additional disk space|the copies and logs of the change occupy [1-9]");
 
   void checkDecisions() {
     history
