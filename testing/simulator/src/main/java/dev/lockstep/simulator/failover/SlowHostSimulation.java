@@ -84,7 +84,7 @@ public final class SlowHostSimulation {
     scheduler.recordEvent("disk saturated by bulk work");
     preferredHost.bytesPerSecond = 35 << 20;
     preferredHost.bulkBytesPerSecond = 30 << 20;
-    preferredHost.slowWriteMillis = 60 + scheduler.drawInt(340);
+    preferredHost.slowWriteMillis = 60L + scheduler.drawInt(340);
     preferredHost.slowFlushMillis = 60 + scheduler.drawInt(200);
     awaitSuspension();
     checkElectionCount(0, "a host failed over although each suspension helped");
@@ -110,7 +110,7 @@ public final class SlowHostSimulation {
   private void delayWritesSlightly() {
     scheduler.recordEvent("slightly delayed writes");
     preferredHost.bytesPerSecond = 15 << 20;
-    preferredHost.slowWriteMillis = 50 + scheduler.drawInt(100);
+    preferredHost.slowWriteMillis = 50L + scheduler.drawInt(100);
     preferredHost.slowFlushMillis = 60;
     awaitSuspension();
     checkElectionCount(0, "a host failed over for a slight delay");
@@ -118,7 +118,7 @@ public final class SlowHostSimulation {
 
   private void delayWritesOnEveryHost() {
     scheduler.recordEvent("delayed writes on every host");
-    hosts.forEach(host -> host.otherShardWriteMillis = 300 + scheduler.drawInt(500));
+    hosts.forEach(host -> host.otherShardWriteMillis = 300L + scheduler.drawInt(500));
     preferredHost.bytesPerSecond = 15 << 20;
     awaitSuspension();
     checkElectionCount(0, "a shard moved to a host whose own writes are slow");
