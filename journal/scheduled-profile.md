@@ -1,8 +1,62 @@
-# Where the time goes with one pipeline and the scheduler
+# Where the time goes with one pipeline and the scheduler (commit bc5b0a84)
 
 **Questions.** [The last profile](parallel-moves-profile.md) named five obstacles, and only 120 machines under 60,000 writes/s show them together. Do the priority of today's
 partition, the shorter handoff and the spread checkpoints make a run valid? Does the scheduler shorten the tail, or does steal time make it move partitions and lengthen the handoff? Does
-steal time cause a switchover of the busiest shard? What happens when one host's disk falls to 15 MiB/s?
+steal time cause a switchover of the busiest shard?
 
-**A second question, for one triple of 2-core hosts.** About a sixth of the quiet shards' writes were slow throughout the run. Does a triple cause that by itself, or only
-120 hosts on shared storage together? One machine cannot answer that, because it has neither these disks nor their hypervisor.
+**Machines.** As in the last profile, but other instances. **This is one run of change B, and it did not alternate with the last profile's,** whose figures are in parentheses.
+
+**The run is not valid. It had no violation** in 614.7 million rows. Each phase has the seconds until half, 90% and all of the shards had finished.
+
+| | B: rewrite |
+|---|--:|
+| **Time, s** | **181** (168) |
+| Limit, s: half, 90% and all of the hosts | 50, 67, 72 (41, 50, 66) |
+| Time over the median host's limit | 3.6 (4.1) |
+| Submitted, s | 3.7 |
+| Begin | 4.8, 5.8, 9.7 |
+| Built and verified | 118, 152, 174 (97, 125, 164) |
+| Today's partition is READY | 76 (158) |
+| Vote, with a coordinator kill | 176.5, 176.8, 178.3 |
+| Swap | 180.0, 180.2, 180.4 |
+| Cleanup | 226, 250, 291 |
+| Moves: planned, added | 51, 92 |
+| Write p50, p99 before, ms | 14.5, 29 (20, 2,556) |
+| During | 23, **377** (18, 97) |
+| After | 24, **762** (20, 59) |
+| Longest write during the change, ms | 4,227 (2,163) |
+| The busiest source's gate was closed until the decision for, ms | 238 (426) |
+| **A 2-core host until the 90%, % of its processors** | |
+| The change's backends | 20 (22) |
+| Agent and WAL replay | 20 (22) |
+| Sending: tunnel, WAL senders and receivers | 14 (13) |
+| Clients, kernel and the rest | 14 (14) |
+| Idle; stolen | 25; 7 (22; 7) |
+| Disk busy, % | 17 (19) |
+| **Its shard in that period, % of the time** | |
+| In a statement: running, runnable or frozen | 38 (46) |
+| A statement waits for the agent, or none runs | 33 (24) |
+| Disk, lock or standby | 5 (5) |
+| Waiting for Begin | 3 (3) |
+| Finished, waiting for others | 21 (20) |
+| Busiest host, busy cores before and during | 3.0, 4.2 (3.3, 3.6) |
+
+The limit is PostgreSQL's own time for B on the 2-core hosts, after the run. The added moves had left them with unequal numbers of partitions, and 4 of 114 did not report. So it is less exact
+than the last one, and the better ratio is no proven gain.
+
+## What stands in the way
+
+1. **The tail is no longer today's partition,** which takes half as long. It is the quiet shards, at 2.4 times the limit for the median and 3.5 for the last.
+2. **The scheduler added 92 moves from 22 sources,** in 8 revisions between seconds 77 and 148. The last shard took 1.47 times as long as the median one (1.69). Their gates stayed closed
+   for 288 to 569 ms. The last move waited for a target that [switched over](slow-hosts.md) and back within 40 s.
+3. **A sixth of the quiet shards' writes took over twice the earlier p99:** about 900 a second, where the whole table may have 600. 27 hosts logged slow flushes, of 40 to 600 ms, and one
+   shard failed over. Each host's controller sees only its own writes.
+4. **Shard 0 had 641,000 of the 877,000 slow writes,** most of them after second 135. One load host lost 1 to 3 of its 6 cores to steal time, and the clients' own send delay had a p99 of 281 ms.
+   So the run does not show how much of that is Lockstep's.
+5. **Shard 3 has 570 writes/s on a 2-core host,** which is 68% busy before the change. 42% of its writes were slow.
+
+I did not run change A, nor the slow disk.
+
+## One triple of 2-core hosts
+
+**Question.** Does a triple cause the slow sixth by itself, or only 120 hosts on shared storage together? One machine cannot answer that, because it has neither these disks nor their hypervisor.
