@@ -60,3 +60,19 @@ I did not run change A, nor the slow disk.
 ## One triple of 2-core hosts
 
 **Question.** Does a triple cause the slow sixth by itself, or only 120 hosts on shared storage together? One machine cannot answer that, because it has neither these disks nor their hypervisor.
+
+**It does.** The [starvation guard](bulk-isolation.md#design) gave bulk work normal priority whenever it got under a quarter of the host for 150 ms, for up to 16 s at a time. On two cores the relay,
+the tunnel and replication leave it just about that quarter. In samples of 15 s, the three hosts were isolated for only 28, 89 and 81% of the time. The threshold is now a sixteenth: a saturated machine
+leaves an idle cgroup far less.
+
+`bench --partitions 51 --rows 100000 --rate 150 --warmup 30 --relocate never --change B`, alternately, with the gateway on a fourth host. No run had a violation.
+
+| Threshold | Time, s | Write p50, ms | Write p99, ms | p99 before, ms |
+|---|--:|--:|--:|--:|
+| A quarter | 43.3, 33.1, 36.4 | 18.9, 10.7, 14.2 | 110, 79, 100 | 17, 11, 17 |
+| A sixteenth (kept) | 30.9, 33.3, 31.8 | 8.5, 8.8, 10.2 | 58, 72, 55 | 11, 11, 10 |
+
+Two runs with the old threshold had a noisier baseline, so the second pair is the fairest: the same time, and a p99 that is 9% lower. The first 7 s remain the slowest. In one sampled run, two
+hosts had normal priority for their first 5 and 10 s, while the agent compiles its relay. With `pgbench` directly on an idle primary, a commit had a p99 of 55 ms in a period of high steal time.
+
+**Question for a second full-size run.** With that threshold, is change A valid, and do B's quiet shards stay within the table's budget?
