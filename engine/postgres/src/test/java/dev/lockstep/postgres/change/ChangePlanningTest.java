@@ -272,6 +272,7 @@ class ChangePlanningTest {
           COPY     | ALTER TABLE t ADD u uuid DEFAULT gen_random_uuid(), ADD UNIQUE (day, u), ADD g text GENERATED ALWAYS AS (md5(v)) STORED
           COPY     | ALTER TABLE t DROP v, DROP n
           IN_PLACE | CREATE INDEX ON t (v, id, n)
+          IN_PLACE | ALTER TABLE t ADD UNIQUE (v, id, day)
           """)
   void estimateIsCloseToTheWrittenSize(Strategy strategy, String ddl) throws Exception {
     try (TableFixture large = TableFixture.createStandardTable(POSTGRES, 200_000)) {

@@ -173,8 +173,8 @@ public final class ChangeEstimator {
     boolean isCopy = plan.strategy() == Strategy.COPY;
     long newIndexCount =
         DdlStatement.parseStatements(plan.statements(), layout).stream()
-            .filter(statement -> statement.kind() == DdlStatement.Kind.CREATE_INDEX)
-            .count();
+            .mapToLong(DdlStatement::countNewIndexes)
+            .sum();
     long indexCount = isCopy ? plan.resultingSchema().indexes().size() : newIndexCount;
     long indexBytes =
         indexCount

@@ -81,6 +81,19 @@ public record DdlStatement(
     return sql;
   }
 
+  /** Includes the indexes of unique constraints and primary keys. */
+  long countNewIndexes() {
+    return kind == Kind.CREATE_INDEX
+        ? 1
+        : actions.stream()
+            .map(AlterAction::tokens)
+            .filter(tokens -> tokens.matchesWords(0, "add"))
+            .filter(
+                tokens ->
+                    tokens.containsKeywords("unique") || tokens.containsKeywords("primary", "key"))
+            .count();
+  }
+
   /** Removes CONCURRENTLY, which is redundant in a change and invalid in a transaction. */
   private static String removeConcurrently(String text) {
     TokenCursor cursor = new TokenCursor(TokenRange.tokenize(text));
