@@ -42,8 +42,11 @@ public final class MoveMethods {
 
   public record PartitionLoads(List<PartitionLoad> partitions) {}
 
-  /** A request of {@code sourceShardId} to the leading source {@code shardId}. */
-  public record JoinRequest(int shardId, String changeId, int voteAttempt, int sourceShardId) {}
+  /** A shard that hands off the partitions of one table. */
+  public record HandoffSource(String changeId, int shardId) {}
+
+  /** A request of {@code source} to {@code leader}. Both belong to one change or group. */
+  public record JoinRequest(HandoffSource leader, int voteAttempt, HandoffSource source) {}
 
   public record MoveCheck(ShardMethods.@Nullable Refusal refusal) {}
 

@@ -112,7 +112,8 @@ public final class ControlService implements PrimaryLifecycle {
     server.register(
         MoveMethods.DRAIN_SOURCE, request -> getPrimary(request.shardId()).drainSource(request));
     server.register(
-        MoveMethods.JOIN_HANDOFF, request -> getPrimary(request.shardId()).joinHandoff(request));
+        MoveMethods.JOIN_HANDOFF,
+        request -> getPrimary(request.leader().shardId()).joinHandoff(request));
     server.register(
         MoveMethods.REFRESH_VIEW,
         shardId -> {

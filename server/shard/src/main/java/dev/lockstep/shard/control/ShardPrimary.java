@@ -238,8 +238,8 @@ final class ShardPrimary implements AutoCloseable {
   /** See {@link MoveMethods#JOIN_HANDOFF}. */
   boolean joinHandoff(MoveMethods.JoinRequest request) throws InterruptedException {
     return handoff
-        .getBarrier(request.changeId(), request.voteAttempt())
-        .arriveAndAwait(request.sourceShardId());
+        .getBarrier(request.leader().changeId(), request.voteAttempt())
+        .arriveAndAwait(request.source());
   }
 
   private void startOperations() {

@@ -1,6 +1,7 @@
 package dev.lockstep.shard.control;
 
 import dev.lockstep.client.MoveMethods;
+import dev.lockstep.client.MoveMethods.HandoffSource;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Move;
@@ -19,8 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the targets of one source copy its remaining writes, in one vote attempt. A plan lists the
- * busiest partition first, and its source selects the time at which all gates close.
+ * Makes the targets of one source copy its remaining writes, in one vote attempt.
  *
  * @param serverRun see {@link MoveMethods.DrainRequest}
  */
@@ -48,11 +48,13 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
   /**
    * Drains while writers continue, and returns when the gate is due to close. Each round leaves
    * only the writes of its own duration, and no round is running at the end.
+   *
+   * @param sources the first of them selects the time at which all gates close
    */
-  void drainWithOpenGate(HandoffBarrier barrier) throws SQLException, InterruptedException {
+  void drainWithOpenGate(HandoffBarrier barrier, List<HandoffSource> sources)
+      throws SQLException, InterruptedException {
     List<Integer> targetIds = listTargetIds(intent);
-    List<Integer> sourceIds =
-        intent.plan().moves().stream().map(Move::getSourceShardId).distinct().toList();
+    HandoffSource self = new HandoffSource(intent.changeId(), intent.shardId());
     CountDownLatch ending = new CountDownLatch(1);
     List<FutureTask<Boolean>> quietDrains =
         startCalls(
@@ -60,9 +62,9 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
                 .skip(1)
                 .<Callable<Boolean>>map(targetId -> () -> drainPeriodically(targetId, ending))
                 .toList());
-    boolean leads = sourceIds.getFirst() == intent.shardId();
+    boolean leads = sources.getFirst().equals(self);
     if (!leads) {
-      Thread.startVirtualThread(() -> awaitLeadingSource(sourceIds.getFirst(), ending));
+      Thread.startVirtualThread(() -> awaitLeadingSource(sources.getFirst(), self, ending));
     }
     try {
       long startNanos = System.nanoTime();
@@ -78,7 +80,7 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
             || (leads
                 && elapsedNanos >= MIN_PRELIMINARY_TIME.toNanos()
                 && roundNanos <= SHORT_ROUND_RATIO * shortestNanos
-                && barrier.haveArrived(sourceIds.subList(1, sourceIds.size())))) {
+                && barrier.haveArrived(sources.subList(1, sources.size())))) {
           ending.countDown();
           barrier.releaseSources();
         }
@@ -136,13 +138,14 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
     return peers.getShards().call(targetId, MoveMethods.DRAIN_SOURCE, request, timeout);
   }
 
-  private void awaitLeadingSource(int leadingId, CountDownLatch ending) {
-    var request =
-        new MoveMethods.JoinRequest(leadingId, intent.changeId(), voteAttempt, intent.shardId());
+  private void awaitLeadingSource(HandoffSource leader, HandoffSource self, CountDownLatch ending) {
+    var request = new MoveMethods.JoinRequest(leader, voteAttempt, self);
     try {
-      peers.getShards().call(leadingId, MoveMethods.JOIN_HANDOFF, request, HandoffBarrier.TIMEOUT);
+      peers
+          .getShards()
+          .call(leader.shardId(), MoveMethods.JOIN_HANDOFF, request, HandoffBarrier.TIMEOUT);
     } catch (RpcException failure) {
-      LOG.debug("shard={} hands off without shard {}", intent.shardId(), leadingId, failure);
+      LOG.debug("shard={} hands off without {}", intent.shardId(), leader, failure);
     } finally {
       ending.countDown();
     }

@@ -8,8 +8,10 @@ import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.HandoffCommand;
+import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.postgres.Jdbc;
@@ -19,6 +21,7 @@ import dev.lockstep.postgres.change.move.MoveSourceChange;
 import dev.lockstep.postgres.state.StateStore;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -119,7 +122,9 @@ record SourceHandoff(
       peers.refreshTopology();
       SourceDrain drain =
           new SourceDrain(peers, change.getIntent(), voteAttempt, source.readServerRun());
-      drain.drainWithOpenGate(getBarrier(changeId, voteAttempt));
+      drain.drainWithOpenGate(
+          getBarrier(changeId, voteAttempt),
+          HandoffBarrier.listSources(change.getIntent(), this::findIntent));
 
       source.stopWriters(gate);
       long stoppedMillis = gate.getClosedMillis();
@@ -171,6 +176,13 @@ record SourceHandoff(
     } finally {
       watchdog.interrupt();
     }
+  }
+
+  private Optional<Intent> findIntent(String changeId) {
+    return views
+        .findLatest()
+        .flatMap(leased -> leased.view().findChange(changeId))
+        .map(ShardChange::intent);
   }
 
   HandoffBarrier getBarrier(String changeId, int voteAttempt) {
