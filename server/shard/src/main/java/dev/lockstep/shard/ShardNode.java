@@ -16,6 +16,7 @@ import dev.lockstep.shard.repository.RepositoryService;
 import dev.lockstep.shard.repository.ShardHost;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The shard agent: its replicas, and the services that run on those that are primaries. */
 public final class ShardNode {
@@ -24,7 +25,8 @@ public final class ShardNode {
       DataServer dataServer,
       BulkIsolation isolation,
       HostMonitor host,
-      AutoCloseable servers)
+      AutoCloseable servers,
+      @Nullable RepositoryService repository)
       implements AutoCloseable, BlockedOperationSource {
     @Override
     public List<BlockedOperation> listBlockedOperations() {
@@ -34,7 +36,8 @@ public final class ShardNode {
     @Override
     public void close() throws Exception {
       try (dataServer;
-          host) {
+          host;
+          repository) {
         isolation.close();
         servers.close();
       }
@@ -74,7 +77,7 @@ public final class ShardNode {
         };
     if (context.cluster().externalShards()) {
       ExternalShard external = new ExternalShard(context, metadata, lifecycle);
-      return new RunningNode(control, dataServer, isolation, host, external);
+      return new RunningNode(control, dataServer, isolation, host, external, null);
     }
     HostedReplicas replicas =
         HostedReplicas.start(context, metadata, lifecycle, dataServer::getWriteRate, host);
@@ -82,9 +85,10 @@ public final class ShardNode {
     host.start(replicas.getServers().values());
     metrics.registerSlownessGauge(host);
     metrics.registerGauges(replicas);
-    RepositoryService.registerMethods(
-        context, replicas, new ShardHost(dataServer, control.getScheduler(), isolation));
+    RepositoryService repository =
+        RepositoryService.registerMethods(
+            context, replicas, new ShardHost(dataServer, control.getScheduler(), isolation));
     dataServer.setProblemSource(replicas::findProblem);
-    return new RunningNode(control, dataServer, isolation, host, replicas);
+    return new RunningNode(control, dataServer, isolation, host, replicas, repository);
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.postgresql.replication.LogSequenceNumber;
 
 /**
@@ -26,6 +27,7 @@ import org.postgresql.replication.LogSequenceNumber;
 public final class RestoreStaging {
   private static final String RESTORE = "restore";
   private static final String EXPORT_PREFIX = "export-";
+  private static final String MARKER_PREFIX = "staged-v1-";
   private static final String TAR_LOG = "tar.log";
   private static final int BUFFER_BYTES = 256 << 10;
 
@@ -43,14 +45,17 @@ public final class RestoreStaging {
     this.name = name;
   }
 
-  /** Stops and deletes what an earlier process has left unfinished beside this staging. */
+  /** Stops and deletes every export, and this staging unless it is complete. */
   public void discardInterruptedWork() throws IOException {
     for (String sibling : requireNonNull(parent.resolvePath("").toFile().list())) {
       if (sibling.startsWith(EXPORT_PREFIX)) {
         new RestoreStaging(parent, rebuilder, sibling).discardData();
       }
     }
-    stopServer();
+    String[] files = parent.resolvePath(name).toFile().list();
+    if (files != null && Stream.of(files).noneMatch(file -> file.startsWith(MARKER_PREFIX))) {
+      discardData();
+    }
   }
 
   /** Returns another staging, whose data is never installed. */
@@ -182,6 +187,6 @@ public final class RestoreStaging {
   }
 
   private static String formatMarkerName(String restoreId) {
-    return "staged-v1-" + restoreId;
+    return MARKER_PREFIX + restoreId;
   }
 }

@@ -45,16 +45,16 @@ final class JobSlot {
     }
   }
 
-  /** Interrupts the running job, and waits for its end. */
-  void cancelJob() throws InterruptedException {
+  /** Interrupts the running job, and returns whether it has ended within {@code timeout}. */
+  boolean cancelJob(Duration timeout) throws InterruptedException {
     Thread running;
     synchronized (this) {
       running = thread;
     }
     if (running != null) {
       running.interrupt();
-      running.join();
     }
+    return running == null || running.join(timeout);
   }
 
   private void runJob(String jobId, PeriodicTask.Body body) {

@@ -40,6 +40,16 @@ final class PartitionExports {
     };
   }
 
+  /** Ends every export, and waits up to {@code timeout} for each. */
+  void cancelExports(Duration timeout) throws InterruptedException {
+    for (PartitionExport export : exports.values()) {
+      export.cancelExport(Duration.ZERO);
+    }
+    for (PartitionExport export : exports.values()) {
+      export.cancelExport(timeout);
+    }
+  }
+
   private synchronized ExportState startExport(ExportRequest request) {
     exports.values().removeIf(PartitionExport::isObsolete);
     if (exports.size() >= MAX_EXPORT_COUNT) {

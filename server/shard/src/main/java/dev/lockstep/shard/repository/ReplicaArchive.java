@@ -22,11 +22,14 @@ import dev.lockstep.shard.replica.AdminSession;
 import dev.lockstep.shard.replica.ShardReplica;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The work of one local replica for a repository. Thread-safe. */
 final class ReplicaArchive {
+  private static final Duration DISCARD_TIMEOUT = Duration.ofMinutes(10);
+
   private final NodeContext context;
   private final int shardId;
   private final ShardReplica replica;
@@ -89,8 +92,13 @@ final class ReplicaArchive {
   }
 
   void discardRestore() throws IOException, InterruptedException {
-    restores.cancelJob();
-    server.getRestoreStaging().discardData();
+    if (cancelRestore(DISCARD_TIMEOUT)) {
+      server.getRestoreStaging().discardData();
+    }
+  }
+
+  boolean cancelRestore(Duration timeout) throws InterruptedException {
+    return restores.cancelJob(timeout);
   }
 
   private WalArchiver getArchiver(String location) {

@@ -9,20 +9,32 @@ import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcServer;
 import dev.lockstep.shard.replica.HostedReplicas;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves {@link RepositoryMethods} on a shard node. Every request names the repository, so the node
  * stores no setting and does nothing without a request. Thread-safe.
  */
-public final class RepositoryService {
+public final class RepositoryService implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RepositoryService.class);
+
+  /** A job can hang on the repository, and must not delay the node's shutdown. */
+  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(1);
+
   private final NodeContext context;
   private final HostedReplicas replicas;
   private final ShardHost host;
   private final Map<Integer, ReplicaArchive> archives = new ConcurrentHashMap<>();
+  private volatile @Nullable PartitionExports exports;
 
   private RepositoryService(NodeContext context, HostedReplicas replicas, ShardHost host) {
     this.context = context;
@@ -30,12 +42,10 @@ public final class RepositoryService {
     this.host = host;
   }
 
-  public static void registerMethods(NodeContext context, HostedReplicas replicas, ShardHost host)
-      throws IOException {
+  public static RepositoryService registerMethods(
+      NodeContext context, HostedReplicas replicas, ShardHost host) {
     RepositoryService service = new RepositoryService(context, replicas, host);
-    for (PostgresServer postgres : replicas.getServers().values()) {
-      postgres.getRestoreStaging().discardInterruptedWork();
-    }
+    service.discardInterruptedWork();
     service.registerExports();
     RpcServer server = context.rpcServer();
     Repository.registerAccessCheck(context);
@@ -75,6 +85,34 @@ public final class RepositoryService {
           service.getArchive(shardId).discardRestore();
           return true;
         });
+    return service;
+  }
+
+  /** Stops the private servers of running restores, which would outlive the node. */
+  @Override
+  public void close() {
+    try {
+      PartitionExports running = exports;
+      if (running != null) {
+        running.cancelExports(CANCEL_TIMEOUT);
+      }
+      for (ReplicaArchive archive : archives.values()) {
+        var _ = archive.cancelRestore(CANCEL_TIMEOUT);
+      }
+      discardInterruptedWork();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void discardInterruptedWork() {
+    for (PostgresServer postgres : replicas.getServers().values()) {
+      try {
+        postgres.getRestoreStaging().discardInterruptedWork();
+      } catch (IOException | UncheckedIOException failure) {
+        LOG.warn("cannot delete the files of an interrupted restore: {}", failure.toString());
+      }
+    }
   }
 
   private void registerExports() {
@@ -84,9 +122,10 @@ public final class RepositoryService {
     }
     int firstShardId = Collections.min(servers.keySet());
     PostgresServer first = requireNonNull(servers.get(firstShardId));
-    PartitionExports exports =
+    PartitionExports handler =
         new PartitionExports(first, context.credentials(), () -> host.createPacer(firstShardId));
-    context.rpcServer().register(RepositoryMethods.EXPORT_PARTITION, exports::handleRequest);
+    exports = handler;
+    context.rpcServer().register(RepositoryMethods.EXPORT_PARTITION, handler::handleRequest);
     context
         .rpcServer()
         .register(
