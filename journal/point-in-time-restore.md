@@ -85,7 +85,7 @@ Twelve sampled pauses took 3 to 33 ms, with a median of 7 ms. The machine's nois
 gauge did not show failed pauses then, and their limit was 100 ms.
 
 A second comparison, at 8,000 writes/s for 60 s on a virtual machine whose host withheld about half of the CPU time, was overloaded in both arms: p99 was 4.6 to 12.3 s
-without a repository, and 0.7 and 17.8 s with one; the third run with one exceeded its 120 s. Both finished runs recorded all 7 points. So the effect on p99 is still unmeasured on a quiet machine.
+without a repository, and 0.7 and 17.8 s with one; the third run with one exceeded its 120 s. Both finished runs recorded all 7 points.
 
 On PostgreSQL 18, with the repository on a full file system and about 500 MB of new WAL, each replica's `pg_wal` was 332 MB. Writes continued. The first
 restorable point followed 23 s after space was freed, with an automatic base backup. With a repository whose `open` blocked, writes continued too.
@@ -99,12 +99,30 @@ restorable point followed 23 s after space was freed, with an automatic base bac
 | One partition of 3.4 million rows | Unfinished after 83 | The exporting thread 8.6 | |
 
 Compression therefore runs on two further threads, which leaves `pg_basebackup` as the limit, at 430 MB/s. The `restore` command, which passes the rows through TLS twice, now
-uses the optimizing compiler. Neither gain has been timed on a quiet machine, and the target of 250 MB/s has not been shown.
+uses the optimizing compiler. Neither gain has been timed separately.
 
 One run after both changes, with 456 MB on PostgreSQL 18 at a load average of 70 to 100: the backup streamed for about 1 s of the command's 3.9 s, and its WAL sender was in the bulk cgroup.
 The restore took 13.5 s, of which staging took about 4 s. The partition's 920,000 rows were copied at 81,000 rows/s; an earlier run of 230,000 rows on PostgreSQL 15 had 18,000.
 
 The script's first version measured a backup of 2 MB for 120 MB of rows: they were still in the standby's buffers, and the restore replayed them. It now runs a checkpoint first.
+
+### On a quiet machine
+
+32 cores, one disk, a directory as the repository, PostgreSQL 15, three replicas, commit `f49720e2`.
+
+`bench writes --partitions 3 --connections 200 --rates 10000 --seconds 40` ran alternately on two clusters of three shards, of which one had a repository.
+It recorded all 29 points that were due. Each figure covers 20 s, and thus two points.
+
+| ms | p50 | p99 | Maximum |
+|---|---|---|---|
+| Without a repository | 7.7, 6.5, 7.4 | 12.7, 10.6, 12.0 | 18.9, 15.6, 20.0 |
+| With points | 7.5, 6.8, 7.0 | 12.4, 11.1, 11.7 | 19.7, 20.7, 23.3 |
+
+The points do not move p99 beyond the spread of the runs. They add 1 to 5 ms to the maximum. This is a sixth of the main job's rate, on 3 of its 120 shards.
+
+`bin/time-repository` loaded one shard of 2,249 MB, which compresses to 306 MB. Its backup took 8.9 and 9.2 s from the command's start, which is 252 and 244 MB/s: at the target, without a margin.
+The script had a timeout of 85 s, which was too short. It ended a third run before the backup's result, and the other two before the restore's. So the restore's rate on a quiet
+machine is still unmeasured.
 
 ## S3
 

@@ -18,7 +18,7 @@ The member ids are in the plan, because the shards store the plan and a recovery
 `DecideCommit` carries the votes of all members. One command per member would need a further stored state between "counted" and
 "handoff open", and one log record per table.
 
-Moves were expected to need a common gate. They do not: each source closes its table's gate as before, and the last handoff vote of the
+Moves need no common gate: each source closes its table's gate, at [one time for the group](bugs/group-1-gates-close-apart.md), and the last handoff vote of the
 group commits. A transaction that holds one table and waits at the other's gate is terminated by the first table's handoff after 250 ms.
 It would get 40001 anyway, because its second statement would see the new schema.
 
@@ -39,6 +39,20 @@ given one, so the first member is planned with the time `now`.
 | Apply them in the COMMIT's log entry | Chosen. The entry is first tried on a copy of the state, so the existing handlers need no undo. |
 
 The edit names a dropped partition by id and name, because a move, also the change's own, replaces the id.
+
+## An independent trial
+
+Two writers inserted each id into both tables, in opposite orders, and a join compared the schemas, on three shards of three replicas that archived to S3.
+
+| Trial | Result |
+|---|---|
+| Seven groups with moves. A shard node was killed after the submission, at the start of the vote, 0.3 to 0.5 s into it and after the end, and paused in the vote. | All committed. |
+| Six transactions that also created and dropped partitions and wrote a version row. A shard node or the gateway was killed in the vote and after the end, and a node paused in the vote. | All committed with their partitions and rows. |
+| The record of these 13 groups | 9,839 transactions, each in both tables once; none lost, and no mixed schemas |
+| Three restores to points of that run. A target node was killed during the staging, and during the replay; the command and the metadata and shard nodes were killed during the replay. | The first failed without a modification, and its repetition succeeded. Each equalled the record, and accepted a further group. |
+| Three further groups with moves, with the common barrier. A shard node was killed between the COMMIT and its swaps. | Its successor swapped both tables 3 to 4 s later. 2,964 transactions, without an error or a loss. |
+| A rolling upgrade from `db3fff21` under load | A group was refused at five stages, and committed after the last node's restart. |
+| Logical backups during a postponed group with moves, and one started just before its cutover | Restored on another shard count, with both tables old and both new |
 
 ## What remains
 
