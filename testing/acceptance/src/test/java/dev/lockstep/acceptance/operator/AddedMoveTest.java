@@ -2,6 +2,7 @@ package dev.lockstep.acceptance.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.acceptance.protocol.StallingIndex;
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MoveMethods;
@@ -32,17 +33,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves that are added to a running change. Each shard has a host of its own. */
 class AddedMoveTest extends RelocationTestBase {
-  /** Stalls the index builds of the shard at the given port, but not a preflight's sample. */
-  private static final String CREATE_STALLING_FUNCTION =
-      """
-      CREATE FUNCTION stall_on_port(port text, value int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
-        IF current_setting('port') = port AND current_query() ~ 'INDEX.* ON "?lockstep_t[0-9]' THEN
-          PERFORM pg_sleep(600);
-        END IF;
-        RETURN value;
-      END $$
-      """;
-
   @BeforeAll
   static void startCluster() throws Exception {
     fixture =
@@ -50,9 +40,7 @@ class AddedMoveTest extends RelocationTestBase {
             new TestCluster(
                 ClusterLayout.ofLocalNodes(OperatorFixture.SHARD_COUNT, 1, 1, 2, 2)
                     .withShardHosts(List.of("127.0.0.2", "127.0.0.3", "127.0.0.4"))));
-    try (Connection connection = fixture.cluster().connectToGateway()) {
-      Jdbc.execute(connection, CREATE_STALLING_FUNCTION);
-    }
+    StallingIndex.createFunction(fixture.cluster());
   }
 
   /**
@@ -232,10 +220,7 @@ class AddedMoveTest extends RelocationTestBase {
   }
 
   private static String buildStallingIndex(String table) throws Exception {
-    try (Connection shard = fixture.cluster().connectToShard(0)) {
-      return "CREATE INDEX ON %s (stall_on_port('%s', amount))"
-          .formatted(table, Jdbc.queryOne(shard, "SHOW port", row -> row.getString(1)));
-    }
+    return "CREATE INDEX ON %s (%s)".formatted(table, StallingIndex.buildExpression(fixture.cluster(), 0, "amount"));
   }
 
   /** Returns once the builds have begun, which then take about 25 s. */

@@ -68,6 +68,7 @@ class CrashMatrixTest {
             Stream.of(
                     COMMIT_TRANSITIONS,
                     ABORT_TRANSITIONS,
+                    AddedMoveCrashMatrixTest.TRANSITIONS,
                     AdoptedCrashMatrixTest.TRANSITIONS,
                     MoveCrashMatrixTest.TRANSITIONS)
                 .<Class<?>>flatMap(List::stream))

@@ -46,7 +46,7 @@ import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 
 /**
- * A replicated cluster with breakpoint coordinators, the table {@code events} and a writer. Each
+ * A cluster with breakpoint coordinators, the table {@code events} and a writer. Each
  * change adds a column that is named after the change id.
  */
 final class ProtocolCluster implements AutoCloseable {
@@ -59,9 +59,17 @@ final class ProtocolCluster implements AutoCloseable {
   private final RecordingWriter writer;
 
   ProtocolCluster(int shardCount, int partitionCount) throws Exception {
+    this(TestCluster.startReplicated(shardCount), shardCount, partitionCount);
+  }
+
+  ProtocolCluster(ClusterLayout layout, int partitionCount) throws Exception {
+    this(new TestCluster(layout), layout.shardCount(), partitionCount);
+  }
+
+  private ProtocolCluster(TestCluster cluster, int shardCount, int partitionCount) throws Exception {
+    this.cluster = cluster;
     this.shardCount = shardCount;
     adoptedServers = List.of();
-    cluster = TestCluster.startReplicated(shardCount);
     changes = new ChangeClient(getMetadata(), getRpcClient(), new CatalogCache(getMetadata()));
     Parallel.forEach(getCoordinators(), node -> restartNode(node.name()));
     try (Connection connection = cluster.connectToGateway()) {
