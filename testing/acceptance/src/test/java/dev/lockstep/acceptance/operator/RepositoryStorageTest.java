@@ -131,6 +131,8 @@ class RepositoryStorageTest {
         "recent",
         output -> {
           output.write(content);
+          // The compression threads can still hold all of the content.
+          output.flush();
           repository.deleteUnfinishedWrites(Instant.now().minusSeconds(3600));
         });
     assertThatThrownBy(
@@ -139,6 +141,7 @@ class RepositoryStorageTest {
                     "old",
                     output -> {
                       output.write(content);
+                      output.flush();
                       repository.deleteUnfinishedWrites(Instant.now().plusSeconds(3600));
                     }))
         .isInstanceOf(IOException.class);
