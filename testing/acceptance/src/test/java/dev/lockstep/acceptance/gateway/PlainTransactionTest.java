@@ -82,10 +82,12 @@ class PlainTransactionTest {
                   client,
                   "BEGIN; SELECT FROM %s WHERE id = 1; SAVEPOINT nested; UPDATE plain SET note = ''; RELEASE nested; COMMIT"
                       .formatted(table));
+              // Any other commit is followed by a reset, which the agent sends after its reply.
+              Thread.sleep(200);
               assertThat(
                       queryText(
                           shard,
-                          "SELECT count(*) FROM pg_stat_activity WHERE query_start > '%s' AND query = 'DISCARD SEQUENCES;COMMIT'"
+                          "SELECT count(*) FROM pg_stat_activity WHERE query_start > '%s' AND query = 'COMMIT' AND usename <> 'lockstep_agent'"
                               .formatted(startTime)))
                   .isEqualTo("1");
             });

@@ -220,7 +220,8 @@ class AddedMoveTest extends RelocationTestBase {
   }
 
   private static String buildStallingIndex(String table) throws Exception {
-    return "CREATE INDEX ON %s (%s)".formatted(table, StallingIndex.buildExpression(fixture.cluster(), 0, "amount"));
+    return "CREATE INDEX ON %s (%s)"
+        .formatted(table, StallingIndex.buildExpression(fixture.cluster(), 0, "amount"));
   }
 
   /** Returns once the builds have begun, which then take about 25 s. */

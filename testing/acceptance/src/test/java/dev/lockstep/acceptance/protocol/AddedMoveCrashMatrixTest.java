@@ -45,7 +45,8 @@ class AddedMoveCrashMatrixTest {
     StallingIndex.createFunction(protocol.getCluster());
     executeSql("ALTER TABLE events ADD padding text");
     // The index of a partition below 4 MiB is built under a lock that blocks writes.
-    executeSql("INSERT INTO events SELECT 0, -i, repeat('a', 1500) FROM generate_series(1, 3000) i");
+    executeSql(
+        "INSERT INTO events SELECT 0, -i, repeat('a', 1500) FROM generate_series(1, 3000) i");
     // The stalled build is overdue early if the other shards index many more rows.
     executeSql("INSERT INTO events SELECT 1 + i % 2, -i FROM generate_series(3001, 303000) i");
     executeSql("ANALYZE events");
@@ -96,7 +97,8 @@ class AddedMoveCrashMatrixTest {
         .doesNotContain(stalledShardId);
 
     executeSql("DROP INDEX " + changeId);
-    CommandOutput move = protocol.getCluster().runCli("move", stalled.name(), "--to=" + stalledShardId);
+    CommandOutput move =
+        protocol.getCluster().runCli("move", stalled.name(), "--to=" + stalledShardId);
     assertThat(move.exitCode()).as("%s", move).isZero();
     executeSql("ANALYZE events");
   }

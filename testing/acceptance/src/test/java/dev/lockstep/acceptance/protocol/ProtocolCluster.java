@@ -46,8 +46,8 @@ import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 
 /**
- * A cluster with breakpoint coordinators, the table {@code events} and a writer. Each
- * change adds a column that is named after the change id.
+ * A cluster with breakpoint coordinators, the table {@code events} and a writer. Each change adds a
+ * column that is named after the change id.
  */
 final class ProtocolCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(3);
@@ -66,7 +66,8 @@ final class ProtocolCluster implements AutoCloseable {
     this(new TestCluster(layout), layout.shardCount(), partitionCount);
   }
 
-  private ProtocolCluster(TestCluster cluster, int shardCount, int partitionCount) throws Exception {
+  private ProtocolCluster(TestCluster cluster, int shardCount, int partitionCount)
+      throws Exception {
     this.cluster = cluster;
     this.shardCount = shardCount;
     adoptedServers = List.of();
