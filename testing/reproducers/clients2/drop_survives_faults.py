@@ -18,6 +18,8 @@ PARTITION_ROW_COUNT = 100
 def run_case(cluster, executor, reader_url, day, kills_gateway, is_recorded):
     """Returns the description of a wrong outcome, or None."""
     name = f"events_{day}"
+    # A switchover back to the preferred node would end the transaction that delays the DROP.
+    wait_until(lambda: cluster.get_status()["shards"][0]["primary"] == "shard-0", 180, "shard-0 as the primary")
     monitor = cluster.open_connection(reader_url)
     old_count = monitor.execute("SELECT count(*) FROM events").fetchone()[0]
     node = "gateway-0" if kills_gateway else cluster.get_status()["shards"][0]["primary"]
