@@ -75,4 +75,27 @@ leaves an idle cgroup far less.
 Two runs with the old threshold had a noisier baseline, so the second pair is the fairest: the same time, and a p99 that is 9% lower. The first 7 s remain the slowest. In one sampled run, two
 hosts had normal priority for their first 5 and 10 s, while the agent compiles its relay. With `pgbench` directly on an idle primary, a commit had a p99 of 55 ms in a period of high steal time.
 
-**Question for a second full-size run.** With that threshold, is change A valid, and do B's quiet shards stay within the table's budget?
+## Change A with a slow target (commit 5d23728c)
+
+**Question.** With that threshold, is change A valid at full size, and do B's quiet shards stay within the table's budget?
+
+**Change A did not finish: I cancelled it after 461 s.** It had no violation in 629.1 million rows. I measured no limit on these instances, and did not run B, so the second question is open.
+
+| One run | A: column and index |
+|---|--:|
+| Begin, s: half, 90% and all of the shards | 3.9, 4.3, 4.6 |
+| Built and verified | 23, 42, never (17, 24, 30) |
+| Today's partition: copy, index, catch up, s | 189, 105, over 160 (9, 6, 6) |
+| Write p99 before, during, after, ms | 102, 3,686, 2,040 |
+| The clients' own send delay, p99, ms | 3,310 |
+| A 2-core host until the 90%: busy, idle, stolen cores | 1.10, 0.74, 0.16 |
+| Its shard: finished, in a statement, before Begin, no statement, % | 42, 36, 9, 6 |
+| The target of today's partition: busy, idle, stolen cores | 1.9, 2.5, 3.4 |
+
+**Why it was last: a slower machine, which nothing avoided.** The target already lost 2.6 of 8 cores before the submission. Its copy barely exceeded the partition's growth, and the partition passed 3 GB.
+
+- **The plan ignores steal time** when it selects a target.
+- **The scheduler never moves a busy partition to save time** (`SchedulingRound.isBusy`), and a slow host is no reason for an evacuation. The only other large hosts had this target as their standby.
+- **The slow-host rule suspended that build 11 times** for about 5 s, mostly because the target's few writes took 53 to 106 ms. It does not know that the build is urgent.
+- **The estimate ignores growth.** `status` showed 91.4% and 10 to 36 s for almost four minutes.
+- **Six other moves from shard 0 were READY only after 97 to 453 s.** I infer that they yielded to the urgent one.
