@@ -58,3 +58,8 @@ which a sketch of keys in the batcher would not. It runs only while a build has 
 - A moved partition cannot return to its owner. A row over 32 MiB therefore aborts a change that would have succeeded in place.
 - Each source takes part in the handoff, so at most eight groups lose builds.
 - The tables of one decision are scheduled separately.
+
+## A stalled build beside tiny ones
+
+In a test whose other shards each reported about 185 rows, a stalled build was not moved within 3 minutes. Their rate, which is the reference for a target, was
+probably too low to promise a gain. With larger, analyzed partitions it moves. This is not fixed.
