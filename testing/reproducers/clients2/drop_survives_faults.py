@@ -18,8 +18,6 @@ PARTITION_ROW_COUNT = 100
 def run_case(cluster, executor, reader_url, day, kills_gateway, is_recorded):
     """Returns the description of a wrong outcome, or None."""
     name = f"events_{day}"
-    # A switchover back to the preferred node would end the transaction that delays the DROP.
-    wait_until(lambda: cluster.get_status()["shards"][0]["primary"] == "shard-0", 180, "shard-0 as the primary")
     monitor = cluster.open_connection(reader_url)
     old_count = monitor.execute("SELECT count(*) FROM events").fetchone()[0]
     node = "gateway-0" if kills_gateway else cluster.get_status()["shards"][0]["primary"]
@@ -41,6 +39,8 @@ def run_case(cluster, executor, reader_url, day, kills_gateway, is_recorded):
     if not kills_gateway and not outcome.startswith(("DROP TABLE", "ERROR 40003") if is_recorded else "DROP TABLE"):
         return f"the DROP of {name} ended with {outcome}"
     cluster.start_nodes([node])
+    # The switchover back to the preferred node would interrupt the direct query below, or the next case's reader.
+    wait_until(lambda: cluster.get_status()["shards"][0]["primary"] == "shard-0", 180, "shard-0 as the primary")
     cluster.wait_until_healthy()
     is_dropped = is_recorded or not kills_gateway
     expected_count = old_count - PARTITION_ROW_COUNT * is_dropped
