@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     shards store it for a recovery of the metadata.
  * @param moveRevision 0 if {@code moves} are fixed. Otherwise it is 1 at the submission, and grows
  *     each time that the coordinator adds moves.
+ * @param retention null unless the change stays revertible after its COMMIT
+ * @param reversal null unless the change reverts a retained one
  */
 public record ChangePlan(
     List<String> statements,
@@ -35,7 +37,9 @@ public record ChangePlan(
     @OptionalField List<ShardPlan> shardPlans,
     @OptionalField boolean waitsOnInvalidRow,
     @OptionalField @Nullable ChangeGroup group,
-    @OptionalField int moveRevision) {
+    @OptionalField int moveRevision,
+    @OptionalField @Nullable Retention retention,
+    @OptionalField @Nullable Reversal reversal) {
   /** The plan that the shards {@code shardIds} run. */
   public record ShardPlan(List<Integer> shardIds, ChangePlan plan) {}
 
@@ -117,7 +121,9 @@ public record ChangePlan(
         shardPlans,
         waitsOnInvalidRow,
         group,
-        0);
+        0,
+        null,
+        null);
   }
 
   /** Returns what {@code shardId} runs: no statement if it already has a convergence's schema. */
@@ -147,7 +153,9 @@ public record ChangePlan(
         shardPlans,
         waitsOnInvalidRow,
         group,
-        moveRevision);
+        moveRevision,
+        retention,
+        reversal);
   }
 
   /** Returns whether the statements are known to be valid for partitions with {@code key}. */
@@ -194,7 +202,9 @@ public record ChangePlan(
         shardPlans,
         waitsOnInvalidRow,
         group,
-        moveRevision);
+        moveRevision,
+        retention,
+        reversal);
   }
 
   public ChangePlan withMoves(List<Move> newMoves) {
@@ -213,7 +223,9 @@ public record ChangePlan(
         shardPlans,
         waitsOnInvalidRow,
         group,
-        newRevision);
+        newRevision,
+        retention,
+        reversal);
   }
 
   public ChangePlan withWaitOnInvalidRow(boolean waits) {
@@ -228,7 +240,9 @@ public record ChangePlan(
         shardPlans,
         waits,
         group,
-        moveRevision);
+        moveRevision,
+        retention,
+        reversal);
   }
 
   public ChangePlan withGroup(ChangeGroup newGroup) {
@@ -243,7 +257,48 @@ public record ChangePlan(
         shardPlans,
         waitsOnInvalidRow,
         newGroup,
-        moveRevision);
+        moveRevision,
+        retention,
+        reversal);
+  }
+
+  public ChangePlan withRetention(@Nullable Retention newRetention) {
+    return new ChangePlan(
+        statements,
+        settings,
+        strategy,
+        strategyReason,
+        constants,
+        resultingSchema,
+        moves,
+        shardPlans,
+        waitsOnInvalidRow,
+        group,
+        moveRevision,
+        newRetention,
+        reversal);
+  }
+
+  public ChangePlan withReversal(Reversal newReversal) {
+    return new ChangePlan(
+        statements,
+        settings,
+        strategy,
+        strategyReason,
+        constants,
+        resultingSchema,
+        moves,
+        shardPlans,
+        waitsOnInvalidRow,
+        group,
+        moveRevision,
+        retention,
+        newReversal);
+  }
+
+  /** Returns whether the swap must keep the retired tables for the reverse change. */
+  public boolean retainsTables() {
+    return retention != null && retention.reversePlan().strategy() == Strategy.COPY;
   }
 
   /** Returns whether the shard must hand off before the COMMIT, even if its moves are cancelled. */

@@ -1,6 +1,7 @@
 package dev.lockstep.core.model;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +30,19 @@ public record Intent(
         sourceVersion,
         targetVersion,
         plan.selectShardPlan(shardId),
+        partitions);
+  }
+
+  /** Returns the intent of the reverse change. The plan must have a retention. */
+  public Intent createReverseIntent() {
+    return new Intent(
+        Retention.getReverseId(changeId),
+        shardId,
+        tableId,
+        tableName,
+        targetVersion,
+        Objects.requireNonNull(plan.retention()).reverseVersion(),
+        Retention.createReversePlan(changeId, plan),
         partitions);
   }
 

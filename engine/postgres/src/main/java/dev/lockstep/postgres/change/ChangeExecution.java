@@ -48,6 +48,11 @@ public interface ChangeExecution extends AutoCloseable {
 
   BuildProgress getProgress();
 
+  /** Returns the disk space that the end of this reverse change would free. Never blocks. */
+  default long getRetainedBytes() {
+    return 0;
+  }
+
   void setControls(ChangeControls controls);
 
   /**
