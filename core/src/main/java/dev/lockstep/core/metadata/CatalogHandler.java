@@ -83,9 +83,7 @@ final class CatalogHandler {
   }
 
   static Rejected rejectRunningChange(Change change) {
-    return new Rejected(
-        RejectionCode.CHANGE_IN_PROGRESS,
-        "change %s is running on table \"%s\"".formatted(change.findGroupId(), change.tableName()));
+    return new Rejected(RejectionCode.CHANGE_IN_PROGRESS, change.describeConflict());
   }
 
   static Rejected rejectDuplicateName(String name) {

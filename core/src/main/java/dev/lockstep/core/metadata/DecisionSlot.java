@@ -17,9 +17,9 @@ final class DecisionSlot {
 
   /**
    * Writes the decision of {@code change} and its group unless it has one, and returns the change
-   * with whichever decision the slot holds. A COMMIT publishes the new schema versions and applies
-   * the catalog edit in the same log entry. If the edit is rejected, the vote closes or the change
-   * aborts instead.
+   * with whichever decision the slot holds. A COMMIT publishes the new schema versions, records the
+   * reverse of a retained change and applies the catalog edit in the same log entry. If the edit is
+   * rejected, the vote closes or the change aborts instead.
    */
   static CommandResult writeOnce(
       MetadataState state,
@@ -63,6 +63,8 @@ final class DecisionSlot {
             table.withRevision(
                 new SchemaRevision(member.targetVersion(), member.changeId(), member.plan())));
       }
+      new RetentionHandler(state)
+          .recordReverseChanges(state.listActiveMembers(change), timestampMillis);
     }
     String detail = reason == null ? outcome.name() : outcome + ": " + reason;
     Decision decision = new Decision(outcome, reason, state.lease.epoch(), timestampMillis);

@@ -57,7 +57,10 @@ public record MetadataSnapshot(
   /** The version from the first change of several tables, or with scheduled moves, on. */
   public static final int GROUP_FORMAT_VERSION = 7;
 
-  public static final int FORMAT_VERSION = GROUP_FORMAT_VERSION;
+  /** The version from the first retained change on. */
+  public static final int RETENTION_FORMAT_VERSION = 8;
+
+  public static final int FORMAT_VERSION = RETENTION_FORMAT_VERSION;
 
   public static final MetadataSnapshot EMPTY =
       new MetadataSnapshot(

@@ -114,12 +114,12 @@ final class MetadataState {
     return new CommandResult.ChangeResult(Objects.requireNonNull(changes.get(change.changeId())));
   }
 
-  /** Finds the change that holds the change slot of a table. */
+  /** Finds the holder of a table's change slot. A reverse change takes it over at the COMMIT. */
   Optional<Change> findRunningChange(long tableId) {
     return activeChanges.values().stream()
         .map(ActiveChange::change)
         .filter(change -> change.tableId() == tableId && change.state() == ChangeState.RUNNING)
-        .findFirst();
+        .reduce((_, later) -> later);
   }
 
   /** Adds or replaces a table and raises the catalog version. */

@@ -5,6 +5,8 @@ import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Reversal;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,21 @@ public record ShardChange(
       ChangePhase phase,
       @Nullable Decision decision) {
     this(changeId, intent, controls, phase, decision, 0, false);
+  }
+
+  /** Returns the record that a shard stores in the transaction that swaps this retained change. */
+  public Optional<ShardChange> findReverseChange() {
+    return Optional.ofNullable(intent)
+        .filter(retained -> retained.plan().retention() != null)
+        .map(Intent::createReverseIntent)
+        .map(
+            reverse ->
+                new ShardChange(
+                    reverse.changeId(),
+                    reverse,
+                    Reversal.INITIAL_CONTROLS,
+                    ChangePhase.COPYING,
+                    null));
   }
 
   public ShardChange withHandoffOpen(boolean open) {

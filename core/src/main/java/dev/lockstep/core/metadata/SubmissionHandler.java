@@ -79,6 +79,10 @@ record SubmissionHandler(MetadataState state) {
   }
 
   private CommandResult submitMembers(List<Submit> members) {
+    Rejected invalidRetention = new RetentionHandler(state).validateRetentions(members);
+    if (invalidRetention != null) {
+      return invalidRetention;
+    }
     Set<String> newIndexNames = new HashSet<>();
     for (Submit member : members) {
       Rejected rejection = validateMember(member, newIndexNames);
@@ -155,7 +159,9 @@ record SubmissionHandler(MetadataState state) {
         table.name(),
         table.schemaVersion(),
         ++state.lastSchemaVersion,
-        new MoveHandler(state).allocatePartitionIds(command.plan()),
+        new RetentionHandler(state)
+            .allocateReverseVersion(
+                table, new MoveHandler(state).allocatePartitionIds(command.plan())),
         command.options(),
         command.options().controls(),
         ChangePhase.SUBMITTED,

@@ -1,6 +1,7 @@
 package dev.lockstep.core.model;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,43 @@ public record Change(
   /** Returns the statements that were submitted under this change's id. */
   public List<String> listSubmittedStatements() {
     return ChangeGroup.listSubmittedStatements(plan);
+  }
+
+  /** Returns the reason for refusing another change of the table while this one runs. */
+  public String describeConflict() {
+    return (plan.reversal() == null
+            ? "change %s is running on table \"%s\""
+            : "change %s retains the previous schema of table \"%s\" until it expires or is"
+                  + " cancelled")
+        .formatted(findGroupId(), tableName);
+  }
+
+  /** Returns the postponed change that reverts this one, whose plan must have a retention. */
+  public Change createReverseChange(TimelineEvent submission) {
+    ChangePlan reversePlan = Retention.createReversePlan(changeId, plan);
+    return new Change(
+        Retention.getReverseId(changeId),
+        tableId,
+        tableName,
+        targetVersion,
+        Objects.requireNonNull(plan.retention()).reverseVersion(),
+        reversePlan,
+        new ChangeOptions(
+            reversePlan.strategy(),
+            RecoveryPolicy.RESUME,
+            options.shardTimeoutMillis(),
+            Reversal.INITIAL_CONTROLS),
+        Reversal.INITIAL_CONTROLS,
+        ChangePhase.COPYING,
+        null,
+        submission.epoch(),
+        List.of(submission));
+  }
+
+  /** Returns the wall-clock time at which this reverse change expires. */
+  public long getExpiryMillis() {
+    return events.getFirst().timestampMillis()
+        + Objects.requireNonNull(plan.reversal()).durationMillis();
   }
 
   public Change withPlan(ChangePlan newPlan) {

@@ -40,7 +40,13 @@ public record ChangeGroup(
   /** Returns the statements that were submitted under the id of the change with {@code plan}. */
   public static List<String> listSubmittedStatements(ChangePlan plan) {
     ChangeGroup group = plan.group();
-    return group == null ? plan.statements() : group.statements();
+    Reversal reversal = plan.reversal();
+    if (group != null) {
+      return group.statements();
+    }
+    return reversal == null
+        ? plan.statements()
+        : Retention.describeStatements(reversal.retainedPlan().statements());
   }
 
   public static List<String> createChangeIds(String groupId, int tableCount) {

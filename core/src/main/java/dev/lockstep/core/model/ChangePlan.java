@@ -262,6 +262,23 @@ public record ChangePlan(
         reversal);
   }
 
+  public ChangePlan withResultingSchema(TableSchema schema) {
+    return new ChangePlan(
+        statements,
+        settings,
+        strategy,
+        strategyReason,
+        constants,
+        schema,
+        moves,
+        shardPlans,
+        waitsOnInvalidRow,
+        group,
+        moveRevision,
+        retention,
+        reversal);
+  }
+
   public ChangePlan withRetention(@Nullable Retention newRetention) {
     return new ChangePlan(
         statements,

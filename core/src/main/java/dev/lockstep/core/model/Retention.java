@@ -44,11 +44,12 @@ public record Retention(
         : reversePlan.withGroup(
             new ChangeGroup(
                 group.changeIds().stream().map(Retention::getReverseId).toList(),
-                group.statements().stream().map(statement -> "REVERT " + statement).toList(),
+                describeStatements(group.statements()),
                 null));
   }
 
-  public Retention withReverseVersion(long version) {
-    return new Retention(durationMillis, reversePlan, addedColumns, version);
+  /** Returns the display text of the change that reverts {@code statements}. */
+  static List<String> describeStatements(List<String> statements) {
+    return statements.stream().map(statement -> "REVERT " + statement).toList();
   }
 }

@@ -12,4 +12,6 @@ public record Reversal(
     String retainedChangeId,
     ChangePlan retainedPlan,
     long durationMillis,
-    List<String> addedColumns) {}
+    List<String> addedColumns) {
+  public static final ChangeControls INITIAL_CONTROLS = new ChangeControls(false, 0, true);
+}

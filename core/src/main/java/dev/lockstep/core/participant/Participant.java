@@ -42,6 +42,9 @@ public final class Participant {
         .isEmpty()) {
       return refuseStep("the metadata does not authorize " + step);
     }
+    if (awaitsRetainedSwap(changeStep.changeId(), view, phase)) {
+      return new StepVerdict.Acknowledge();
+    }
     ShardAction action = getAction(changeStep);
     boolean due =
         (action == ShardAction.DRAIN || action == ShardAction.PREPARE)
@@ -67,6 +70,18 @@ public final class Participant {
             ? ShardAction.SWAP
             : ShardAction.ROLL_BACK;
     return action.isLegalFrom(phase) ? Optional.of(action) : Optional.empty();
+  }
+
+  /**
+   * Returns whether {@code changeId} is a reverse change that the swap of its retained change has
+   * yet to start. Nothing else may start or end it, because that swap creates its objects.
+   */
+  static boolean awaitsRetainedSwap(String changeId, ShardView view, ShardPhase phase) {
+    return phase == ShardPhase.IDLE
+        && view.findChange(changeId)
+            .map(ShardChange::intent)
+            .filter(intent -> intent.plan().reversal() != null)
+            .isPresent();
   }
 
   /** Returns whether {@code view} renews the lease to serve the source version of a change. */

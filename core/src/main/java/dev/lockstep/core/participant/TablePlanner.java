@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * IDLE -BEGIN-&gt; COPYING -DRAIN-&gt; COPYING -PREPARE-&gt; PREPARED -SWAP-&gt; COMMITTED -CLEAN_UP
  *               COPYING &lt;-WITHDRAW- PREPARED
+ * IDLE -(SWAP of the retained change)-&gt; COPYING, for a reverse change
  * COPYING -REVISE_MOVES-&gt; COPYING
  * PREPARED -HAND_OFF-&gt; PREPARED -CLOSE_VOTE-&gt; PREPARED, on the source of moves
  * IDLE, COPYING or PREPARED -ROLL_BACK-&gt; ABORTED -CLEAN_UP
@@ -61,7 +62,8 @@ final class TablePlanner {
     if (change.marked() && !change.isRunning()) {
       return ShardAction.CLEAN_UP;
     }
-    if (!change.coveredByView()) {
+    if (!change.coveredByView()
+        || Participant.awaitsRetainedSwap(change.changeId(), view, change.phase())) {
       return null;
     }
     Optional<ShardAction> decided =

@@ -32,6 +32,11 @@ public record NodeHealth(
     return metadataFormatVersion >= MetadataSnapshot.GROUP_FORMAT_VERSION;
   }
 
+  /** An earlier release would commit a retained change without its reverse. */
+  public boolean supportsRetention() {
+    return metadataFormatVersion >= MetadataSnapshot.RETENTION_FORMAT_VERSION;
+  }
+
   NodeHealth redactFailures() {
     return new NodeHealth(
         pid,

@@ -22,6 +22,7 @@ import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionSet;
 import dev.lockstep.core.model.PartitionedRange;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.ShardState;
@@ -145,7 +146,9 @@ final class SnapshotRebuilder {
   }
 
   private static int selectFormatVersion(List<Change> changes, Membership membership) {
-    if (changes.stream()
+    if (changes.stream().anyMatch(change -> change.plan().retention() != null)) {
+      return MetadataSnapshot.RETENTION_FORMAT_VERSION;
+    } else if (changes.stream()
         .anyMatch(change -> change.plan().group() != null || change.plan().isScheduled())) {
       return MetadataSnapshot.GROUP_FORMAT_VERSION;
     }
@@ -201,9 +204,26 @@ final class SnapshotRebuilder {
       }
     }
     applyOperatorOutcomes(changes, records);
+    abortUnstartedReverseChanges(changes);
     return changes.values().stream()
         .sorted(Comparator.comparingLong(Change::targetVersion))
         .toList();
+  }
+
+  /** The swap of a retained change starts its reverse change, whose id must then not be free. */
+  private void abortUnstartedReverseChanges(Map<String, Change> changes) {
+    for (Change change : List.copyOf(changes.values())) {
+      if (change.plan().retention() != null && change.hasOutcome(Outcome.COMMIT)) {
+        Decision abort = createAbort();
+        changes.computeIfAbsent(
+            Retention.getReverseId(change.changeId()),
+            _ ->
+                change
+                    .createReverseChange(createEvent(abort))
+                    .withDecision(abort)
+                    .withPhase(ChangePhase.FINISHED));
+      }
+    }
   }
 
   /** A COMMIT that only the surviving log has must be safe for every member. */

@@ -75,7 +75,10 @@ public final class StepLog {
     appendAudit(connection, changeId, step.getClass().getSimpleName(), step.epoch(), rejection);
   }
 
-  /** Stores the phase that {@code action} produces. The caller holds its table's row lock. */
+  /**
+   * Stores the phase that {@code action} produces. The swap of a retained change also begins its
+   * reverse change. The caller holds the table's row lock.
+   */
   public static void recordTransition(Connection connection, ShardChange change, ShardAction action)
       throws SQLException {
     ShardPhase phase =
@@ -107,6 +110,10 @@ public final class StepLog {
           "UPDATE lockstep.managed_table SET schema_version = ? WHERE table_id = ?",
           intent.targetVersion(),
           intent.tableId());
+      ShardChange reverse = change.findReverseChange().orElse(null);
+      if (reverse != null) {
+        recordTransition(connection, reverse, ShardAction.BEGIN);
+      }
     }
   }
 
