@@ -22,7 +22,6 @@ import java.util.TreeSet;
  * It starts from the metadata alone, so recovery is the normal path. Not thread-safe.
  */
 final class LeaseHolder {
-  private static final long RENEWAL_INTERVAL_MILLIS = 300;
   private static final long DELAYED_RENEWAL_INTERVAL_MILLIS =
       ProtocolTimeouts.MAX_TAKEOVER_TIMEOUT_MILLIS + 1_500;
   private static final long FENCE_RETRY_MILLIS = 1_000;
@@ -93,7 +92,7 @@ final class LeaseHolder {
     environment.executeCommand(
         renewal,
         reply -> {
-          renewalSchedule.completeCall(nowMillis + RENEWAL_INTERVAL_MILLIS);
+          renewalSchedule.completeCall(nowMillis + ProtocolTimeouts.LEASE_RENEWAL_INTERVAL_MILLIS);
           if (reply.orElse(null) instanceof CommandResult.LeaseGranted) {
             renewedAtMillis = nowMillis;
           }

@@ -12,5 +12,6 @@ public sealed interface Command
         LeaseCommand,
         MembershipCommand,
         PlacementCommand,
+        PolicyCommand,
         RepositoryCommand,
         TimerCommand {}

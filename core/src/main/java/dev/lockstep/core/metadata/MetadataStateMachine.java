@@ -29,6 +29,7 @@ public final class MetadataStateMachine {
       case HandoffCommand handoff -> new MoveHandler(state).apply(handoff);
       case LeaseCommand lease -> leaseHandler.apply(lease);
       case MembershipCommand membership -> new MembershipHandler(state).apply(membership);
+      case PolicyCommand policy -> new PolicyHandler(state).apply(policy);
       case RepositoryCommand.SetRepository(String location) -> {
         state.repositoryLocation = location;
         state.raiseFormatVersion(MetadataSnapshot.REPOSITORY_FORMAT_VERSION);

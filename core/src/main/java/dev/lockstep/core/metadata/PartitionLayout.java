@@ -16,7 +16,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -116,11 +118,21 @@ final class PartitionLayout {
   }
 
   void addPartition(long partitionId, NewPartition request) {
-    int shardId = request.shardId() != null ? request.shardId() : selectShard(request);
+    int shardId =
+        request.shardId() != null
+            ? request.shardId()
+            : selectShard(request, _ -> true).orElseThrow();
     putPartition(
         request
             .toPartition(partitionId, shardId)
             .withFoundOnServer(adopted && request.hasChosenShard()));
+  }
+
+  /** Selects a shard from the first of {@code shardGroups} that has a candidate, if any has. */
+  Optional<Integer> findShard(NewPartition request, List<List<Integer>> shardGroups) {
+    return shardGroups.stream()
+        .flatMap(group -> selectShard(request, Set.copyOf(group)::contains).stream())
+        .findFirst();
   }
 
   List<Partition> getPartitions() {
@@ -164,7 +176,7 @@ final class PartitionLayout {
    * holds neither neighbour, then the fewest partitions, then the hosts whose partitions are the
    * most distant, then the lowest id.
    */
-  private int selectShard(NewPartition request) {
+  private Optional<Integer> selectShard(NewPartition request, Predicate<Integer> filter) {
     Partition partition = request.toPartition(0, 0);
     int[] siblingCounts = new int[placements.size()];
     Map<String, Integer> nodeSiblingCounts = new HashMap<>();
@@ -188,6 +200,7 @@ final class PartitionLayout {
       }
     }
     return streamCandidates(partition)
+        .filter(filter)
         .min(
             Comparator.<Integer>comparingInt(shardId -> siblingCounts[shardId])
                 .thenComparingInt(
@@ -198,8 +211,7 @@ final class PartitionLayout {
                 .thenComparing(neighbourShardIds::contains)
                 .thenComparingInt(shardId -> partitionCounts[shardId])
                 .thenComparingInt(shardId -> -getShardDistance(shardId, nodeDistances))
-                .thenComparingInt(shardId -> shardId))
-        .orElseThrow();
+                .thenComparingInt(shardId -> shardId));
   }
 
   private void addNodeDistances(

@@ -8,6 +8,7 @@ import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.ShardState;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.WalPosition;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +110,7 @@ public final class RestorePointRules {
     state.catalog =
         new Catalog(
             catalog.version() + target.catalog().version() + COUNTER_GAP,
-            catalog.tables(),
+            catalog.tables().stream().map(RestorePointRules::suspendDrops).toList(),
             catalog.drops(),
             catalog.minimumVersion());
     state.membership = mergeMemberships(stored.membership(), target.membership());
@@ -128,6 +129,10 @@ public final class RestorePointRules {
                   timestampMillis));
     }
     return state.takeSnapshot();
+  }
+
+  private static Table suspendDrops(Table table) {
+    return table.policy() == null ? table : table.withPolicy(table.policy().withSuspendedDrops());
   }
 
   /** The sequences depend on the source's counts, and the addresses are the target's. */

@@ -8,6 +8,9 @@ public final class ProtocolTimeouts {
   /** The wait after which another node's serving lease has expired, allowing 10% clock drift. */
   public static final long SERVING_LEASE_EXPIRY_MILLIS = 2_200;
 
+  /** The shortest time between two renewals of the coordinator lease. */
+  public static final long LEASE_RENEWAL_INTERVAL_MILLIS = 300;
+
   /** The longest time for which a candidate waits for a renewal of the coordinator lease. */
   public static final long MAX_TAKEOVER_TIMEOUT_MILLIS = 15_000;
 

@@ -30,7 +30,8 @@ public record Table(
     List<SchemaRevision> history,
     List<Partition> partitions,
     @OptionalField List<Partition> rejectedPartitions,
-    @OptionalField List<PartitionedRange> partitionedRanges) {
+    @OptionalField List<PartitionedRange> partitionedRanges,
+    @OptionalField @Nullable PolicyState policy) {
   /** The schema version of a new table. */
   public static final long INITIAL_VERSION = 1;
 
@@ -41,7 +42,16 @@ public record Table(
       TableSchema schema,
       List<SchemaRevision> history,
       List<Partition> partitions) {
-    this(tableId, definition, schemaVersion, schema, history, partitions, List.of(), List.of());
+    this(
+        tableId,
+        definition,
+        schemaVersion,
+        schema,
+        history,
+        partitions,
+        List.of(),
+        List.of(),
+        null);
   }
 
   public String name() {
@@ -173,7 +183,8 @@ public record Table(
         history,
         List.copyOf(newPartitions),
         rejectedPartitions,
-        partitionedRanges);
+        partitionedRanges,
+        policy);
   }
 
   public Table withRejectedPartitions(List<Partition> rejected) {
@@ -185,7 +196,8 @@ public record Table(
         history,
         partitions,
         List.copyOf(rejected),
-        partitionedRanges);
+        partitionedRanges,
+        policy);
   }
 
   public Table withPartitionedRanges(List<PartitionedRange> ranges) {
@@ -197,7 +209,21 @@ public record Table(
         history,
         partitions,
         rejectedPartitions,
-        List.copyOf(ranges));
+        List.copyOf(ranges),
+        policy);
+  }
+
+  public Table withPolicy(@Nullable PolicyState newPolicy) {
+    return new Table(
+        tableId,
+        definition,
+        schemaVersion,
+        schema,
+        history,
+        partitions,
+        rejectedPartitions,
+        partitionedRanges,
+        newPolicy);
   }
 
   /** Returns the DEFAULT partitions of adopted servers. Each can have rows with any key. */
@@ -240,7 +266,8 @@ public record Table(
         Stream.concat(history.stream(), Stream.of(revision)).toList(),
         List.copyOf(newPartitions),
         rejectedPartitions,
-        partitionedRanges);
+        partitionedRanges,
+        policy);
   }
 
   /**

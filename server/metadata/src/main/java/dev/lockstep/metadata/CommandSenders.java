@@ -9,6 +9,7 @@ import dev.lockstep.core.metadata.HandoffCommand;
 import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.MembershipCommand;
 import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.metadata.PolicyCommand;
 import dev.lockstep.core.metadata.RepositoryCommand;
 import dev.lockstep.core.metadata.TimerCommand;
 import java.util.Set;
@@ -25,6 +26,7 @@ final class CommandSenders {
           ChangeCommand.SetThrottle _,
           ChangeCommand.Cutover _,
           MembershipCommand _,
+          PolicyCommand.SetPolicy _,
           RepositoryCommand _,
           PlacementCommand.AcceptDataLoss _,
           PlacementCommand.FinishLossRepair _ ->
@@ -46,6 +48,7 @@ final class CommandSenders {
           Set.of(NodeRole.GATEWAY, NodeRole.SHARD);
       case CoordinatorCommand _,
           LeaseCommand _,
+          PolicyCommand.Step _,
           PlacementCommand.InitializeTopology _,
           PlacementCommand.StartElections _,
           PlacementCommand.CompleteElections _ ->
