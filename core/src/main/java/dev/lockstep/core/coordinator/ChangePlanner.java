@@ -6,6 +6,7 @@ import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.ChangeWindow;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.RecoveryPolicy;
@@ -58,6 +59,11 @@ final class ChangePlanner {
     String abortReason = findAbortReason(view, active, observations);
     if (abortReason != null) {
       return new Transition.Abort(abortReason);
+    }
+    ChangeWindow window = change.controls().window();
+    if (window != null && window.closed()) {
+      // Without intents, a change that is submitted outside its window captures no write.
+      return new Transition.Wait(window.describeWait(), List.of());
     }
     return switch (change.phase()) {
       case SUBMITTED -> new Transition.RecordIntents();

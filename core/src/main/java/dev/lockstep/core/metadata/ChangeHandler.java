@@ -62,28 +62,15 @@ final class ChangeHandler {
           DecisionSlot.writeOnce(state, change, Outcome.ABORT, cancel.reason(), timestamp);
       case ChangeCommand.SetPaused(_, boolean paused, _) ->
           setControls(
-              change,
-              new ChangeControls(
-                  paused,
-                  controls.maxRowsPerSecond(),
-                  controls.postponed(),
-                  controls.latencyBudget()),
-              paused ? "paused" : "resumed",
-              timestamp);
+              change, controls.withPaused(paused), paused ? "paused" : "resumed", timestamp);
       case ChangeCommand.SetThrottle(_, long rate, _) ->
           setControls(
               change,
-              new ChangeControls(
-                  controls.paused(), rate, controls.postponed(), controls.latencyBudget()),
+              controls.withMaxRowsPerSecond(rate),
               rate == 0 ? "throttle: adaptive" : "throttle: " + rate + " rows/s per shard",
               timestamp);
       case ChangeCommand.Cutover _ ->
-          setControls(
-              change,
-              new ChangeControls(
-                  controls.paused(), controls.maxRowsPerSecond(), false, controls.latencyBudget()),
-              "cutover requested",
-              timestamp);
+          setControls(change, controls.withPostponed(false), "cutover requested", timestamp);
       case ChangeCommand.Finish _ -> finishChange(change, timestamp);
     };
   }

@@ -80,7 +80,7 @@ final class CommitProtocolHandler {
       return new ChangeResult(change);
     }
     if (state.listMembers(change).stream().anyMatch(member -> member.phase() != ChangePhase.COPYING)
-        || change.controls().paused()
+        || change.controls().suspendsWork()
         || change.controls().postponed()) {
       return new Rejected(
           RejectionCode.INVALID_STATE,

@@ -102,7 +102,7 @@ final class QueryHandler {
     return new ShardChange(
         change.changeId(),
         findIntent(change, shardId),
-        divideRateLimit(change),
+        divideRateLimit(change).withPaused(change.controls().suspendsWork()),
         change.phase(),
         change.decision(),
         active == null ? 0 : active.voteAttempt(),
@@ -117,11 +117,8 @@ final class QueryHandler {
             .map(Change::plan)
             .filter(plan -> plan.strategy() == Strategy.COPY || !plan.moves().isEmpty())
             .count();
-    return new ChangeControls(
-        controls.paused(),
-        Math.ceilDiv(controls.maxRowsPerSecond(), Math.max(copyCount, 1)),
-        controls.postponed(),
-        controls.latencyBudget());
+    return controls.withMaxRowsPerSecond(
+        Math.ceilDiv(controls.maxRowsPerSecond(), Math.max(copyCount, 1)));
   }
 
   /** A finished change yields an intent for every shard, so that a late shard can settle it. */

@@ -63,6 +63,9 @@ final class TimerHandler {
       interruptedChangeIds.forEach(this::startDecisionDeadline);
     }
     for (String changeId : List.copyOf(state.activeChanges.keySet())) {
+      new WindowTimer(state)
+          .updateWindow(
+              Objects.requireNonNull(state.changes.get(changeId)), tick.timestampMillis());
       // The deadline of an earlier member can have modified its whole group.
       ActiveChange active = Objects.requireNonNull(state.activeChanges.get(changeId));
       if (active.change().decision() == null) {
@@ -74,7 +77,9 @@ final class TimerHandler {
 
   private void startDecisionDeadline(String changeId) {
     ActiveChange active = state.activeChanges.get(changeId);
-    if (active != null && active.decisionDeadlineMillis() == 0) {
+    if (active != null
+        && active.decisionDeadlineMillis() == 0
+        && !active.change().controls().waitsForWindow()) {
       state.putActiveChange(
           active.withDecisionDeadline(
               state.quorumClockMillis + ProtocolTimeouts.INTERRUPTED_VOTE_TIMEOUT_MILLIS));
@@ -101,7 +106,7 @@ final class TimerHandler {
   private void expireDeadlines(ActiveChange active, TimerCommand.Tick tick, boolean isVersion2) {
     long timeoutMillis = active.change().options().shardTimeoutMillis();
     List<Integer> lostShardIds = findUnreachableShards(timeoutMillis);
-    if (!lostShardIds.isEmpty()) {
+    if (!lostShardIds.isEmpty() && new WindowTimer(state).appliesShardTimeout(active.change())) {
       abortChange(
           active,
           "shard %d had no reachable primary for %d ms"

@@ -65,7 +65,7 @@ public record Change(
     return (plan.reversal() == null
             ? "change %s is running on table \"%s\""
             : "change %s retains the previous schema of table \"%s\" until it expires or is"
-                  + " cancelled")
+                + " cancelled")
         .formatted(findGroupId(), tableName);
   }
 

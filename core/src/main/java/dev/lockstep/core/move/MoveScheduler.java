@@ -55,7 +55,7 @@ public final class MoveScheduler {
    */
   public List<Proposal> proposeMoves(
       long nowMillis, ChangePlan plan, ChangeControls currentControls, List<ShardReport> reports) {
-    if (currentControls.paused() || !currentControls.equals(controls)) {
+    if (currentControls.suspendsWork() || !currentControls.equals(controls)) {
       // The rates under other controls say nothing about the hosts.
       groups = List.of();
       controls = currentControls;
