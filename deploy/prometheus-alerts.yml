@@ -20,9 +20,23 @@ groups:
       - alert: LockstepDiskFillingUp
         expr: predict_linear(lockstep_disk_free_bytes[15m], 3600) < 2 ^ 30
         for: 5m
+      # A change that is paused, postponed or outside its window raises no alert.
       - alert: LockstepChangeStalled
-        expr: changes(lockstep_change_progress_ratio[30m]) == 0 and lockstep_change_progress_ratio < 1
+        expr: >-
+          changes(lockstep_change_progress_ratio[30m]) == 0
+          and on (change_id) lockstep_change_condition{condition="BUILDING"} == 1
         for: 30m
+      - alert: LockstepChangeNotConverging
+        expr: avg_over_time(lockstep_change_condition{condition="NOT_CONVERGING"}[15m]) > 0.5
+        for: 15m
+      - alert: LockstepChangeHasInvalidRows
+        expr: lockstep_change_condition{condition="INVALID_ROWS"} == 1
+        for: 30m
+      - alert: LockstepChangeNotFinishing
+        expr: lockstep_change_condition{condition="FINISHING"} == 1
+        for: 2h
+      - alert: LockstepChangeFailed
+        expr: time() - lockstep_change_decision_timestamp_seconds{outcome="FAILED"} < 900
       - alert: LockstepDecisionBlocked
         expr: lockstep_shard_blocked_seconds{operation!="CLEAN_UP"} > 10 or lockstep_shard_blocked_seconds > 1800
         annotations:

@@ -1,18 +1,21 @@
 package dev.lockstep.core.coordinator;
 
+import dev.lockstep.core.coordinator.ShardProgressTracker.GrowingCopy;
+import dev.lockstep.core.coordinator.ShardProgressTracker.Work;
 import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeProgress;
+import dev.lockstep.core.model.ChangeProgress.Condition;
 import dev.lockstep.core.model.ChangeProgress.SlowShard;
 import dev.lockstep.core.model.InvalidRow;
-import dev.lockstep.core.model.PartitionProgress;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -20,53 +23,29 @@ import java.util.function.ToDoubleFunction;
 /** Derives percentage, copy rate and remaining time from shard reports. Not thread-safe. */
 final class ProgressTracker {
   private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
-  private static final int RATE_SAMPLE_COUNT = 15;
-
-  /** The ETA needs a longer window than the rate, because an index build reports no progress. */
-  private static final int ETA_SAMPLE_COUNT = 600;
-
   private static final double MAX_UNFINISHED_PERCENT = 99.9;
   private static final int MAX_SLOW_SHARDS = 5;
 
-  /** The share of a partition's work that is done when its rows are copied. */
-  private static final double COPY_FRACTION = 0.8;
+  private static final Comparator<SlowShard> SLOWEST_FIRST =
+      Comparator.comparing(SlowShard::etaSeconds, Comparator.nullsFirst(Comparator.reverseOrder()))
+          .thenComparingDouble(SlowShard::percent)
+          .thenComparing(SlowShard::remainingRows, Comparator.reverseOrder());
 
-  private final List<Sample> samples = new ArrayList<>();
+  private final Map<Integer, ShardProgressTracker> trackers = new HashMap<>();
+  private long nextSampleMillis = Long.MIN_VALUE;
   private ChangeControls controls = ChangeControls.DEFAULT;
-
-  /** Work is measured in rows; an empty partition counts as one row. */
-  private record Work(long copiedRows, long totalRows, double completed, double total) {
-    static final Work NONE = new Work(0, 0, 0, 0);
-
-    Work add(Work other) {
-      return new Work(
-          copiedRows + other.copiedRows,
-          totalRows + other.totalRows,
-          completed + other.completed,
-          total + other.total);
-    }
-
-    double getPercent() {
-      return total == 0 ? 100 : 100 * completed / total;
-    }
-  }
-
-  private record Sample(long timeMillis, List<Work> shards) {}
 
   void recordSample(
       long nowMillis, ChangeControls currentControls, Supplier<List<ShardReport>> reports) {
     if (controls.paused() != currentControls.paused()
         || controls.maxRowsPerSecond() != currentControls.maxRowsPerSecond()) {
-      samples.clear();
+      trackers.clear();
+      nextSampleMillis = nowMillis;
     }
     controls = currentControls;
-    if (samples.isEmpty() || nowMillis - samples.getLast().timeMillis() >= SAMPLE_INTERVAL_MILLIS) {
-      samples.add(
-          new Sample(
-              nowMillis, reports.get().stream().map(ProgressTracker::measureShard).toList()));
-      if (samples.size() > ETA_SAMPLE_COUNT) {
-        samples.removeFirst();
-      }
+    if (nowMillis >= nextSampleMillis) {
+      nextSampleMillis = nowMillis + SAMPLE_INTERVAL_MILLIS;
+      reports.get().forEach(report -> getTracker(report).recordSample(nowMillis, report));
     }
   }
 
@@ -76,53 +55,29 @@ final class ProgressTracker {
       Set<Integer> unreachableShardIds,
       Transition transition,
       boolean includeShards) {
-    Work sum = Work.NONE;
-    double rowsPerSecond = 0;
-    double etaSeconds = 0;
     Map<ShardPhase, Integer> shardCounts = new EnumMap<>(ShardPhase.class);
-    List<SlowShard> unfinished = new ArrayList<>();
-    List<Integer> unknownShardIds = new ArrayList<>();
-    for (ShardReport report : reports) {
-      int shardId = report.shardId();
-      int index = ChangeObservations.findIndex(reports, shardId);
-      Work work = measureShard(report);
-      sum = sum.add(work);
-      shardCounts.merge(report.phase(), 1, Integer::sum);
-      boolean isIdle = report.phase() == ShardPhase.IDLE;
-      if (isIdle || report.phase() == ShardPhase.COPYING) {
-        unfinished.add(
-            new SlowShard(
-                shardId,
-                isIdle ? 0 : Math.min(work.getPercent(), MAX_UNFINISHED_PERCENT),
-                work.totalRows() - work.copiedRows(),
-                report.waitingFor()));
-      }
-      if (isIdle || unreachableShardIds.contains(shardId)) {
-        unknownShardIds.add(shardId);
-      } else if (report.phase() == ShardPhase.COPYING && work.completed() < work.total()) {
-        rowsPerSecond += computeRate(index, Work::copiedRows, RATE_SAMPLE_COUNT);
-        // Shards work in parallel, so the slowest one determines the time. Rate 0 gives infinity.
-        double workPerSecond = computeRate(index, Work::completed, ETA_SAMPLE_COUNT);
-        etaSeconds = Math.max(etaSeconds, (work.total() - work.completed()) / workPerSecond);
-      }
-    }
-    unfinished.sort(
-        Comparator.comparingDouble(SlowShard::percent)
-            .thenComparing(SlowShard::remainingRows, Comparator.reverseOrder()));
-    boolean hasEta =
-        etaSeconds > 0
-            && Double.isFinite(etaSeconds)
-            && unknownShardIds.isEmpty()
-            && !controls.paused();
+    reports.forEach(report -> shardCounts.merge(report.phase(), 1, Integer::sum));
+    List<Integer> unknownShardIds =
+        reports.stream()
+            .filter(
+                report ->
+                    report.phase() == ShardPhase.IDLE
+                        || unreachableShardIds.contains(report.shardId()))
+            .map(ShardReport::shardId)
+            .toList();
+    List<SlowShard> unfinished = listUnfinishedShards(reports, unreachableShardIds);
+    Long etaSeconds = unfinished.isEmpty() ? null : unfinished.getFirst().etaSeconds();
+    Work sum = reports.stream().map(Work::measureShard).reduce(Work.NONE, Work::add);
     // A shard that has not listed its partitions counts as one of average size, at 0%.
     int measuredCount = reports.size() - shardCounts.getOrDefault(ShardPhase.IDLE, 0);
     return new ChangeProgress(
         changeId,
-        unfinished.isEmpty() ? 100 : unfinished.getFirst().percent(),
+        unfinished.stream().mapToDouble(SlowShard::percent).min().orElse(100),
         sum.copiedRows(),
         sum.totalRows(),
-        rowsPerSecond,
-        hasEta ? Long.valueOf((long) Math.ceil(etaSeconds)) : null,
+        unfinished.stream().mapToDouble(SlowShard::rowsPerSecond).sum(),
+        // Shards work in parallel, so the slowest one determines the time.
+        etaSeconds != null && etaSeconds > 0 && unknownShardIds.isEmpty() ? etaSeconds : null,
         describeWait(transition, reports),
         shardCounts,
         unfinished.stream().limit(MAX_SLOW_SHARDS).toList(),
@@ -132,22 +87,73 @@ final class ProgressTracker {
         reports.stream()
             .flatMap(report -> report.invalidRows().stream())
             .limit(InvalidRow.MAX_LISTED_COUNT)
-            .toList());
+            .toList(),
+        classifyCondition(reports, unfinished.isEmpty()));
   }
 
-  /** Returns a rate per second, ignoring samples from before the shard's first report. */
-  private double computeRate(int index, ToDoubleFunction<Work> measure, int sampleCount) {
-    for (Sample first :
-        samples.subList(Math.max(0, samples.size() - sampleCount), samples.size())) {
-      Sample last = samples.getLast();
-      if (first.shards().get(index).total() > 0 && first.timeMillis() < last.timeMillis()) {
-        double increase =
-            measure.applyAsDouble(last.shards().get(index))
-                - measure.applyAsDouble(first.shards().get(index));
-        return Math.max(0, increase) * 1_000 / (last.timeMillis() - first.timeMillis());
-      }
+  private ShardProgressTracker getTracker(ShardReport report) {
+    return trackers.computeIfAbsent(report.shardId(), _ -> new ShardProgressTracker());
+  }
+
+  private List<SlowShard> listUnfinishedShards(
+      List<ShardReport> reports, Set<Integer> unreachableShardIds) {
+    List<ShardReport> unfinished =
+        reports.stream().filter(report -> report.phase().compareTo(ShardPhase.READY) < 0).toList();
+    SlowShardReasons reasons =
+        new SlowShardReasons(
+            controls,
+            computeMedian(reports, report -> (double) Work.measureShard(report).totalRows()),
+            computeMedian(unfinished, report -> getTracker(report).computeRowsPerSecond()));
+    return unfinished.stream()
+        .map(report -> measureShard(report, reasons, unreachableShardIds))
+        .sorted(SLOWEST_FIRST)
+        .toList();
+  }
+
+  private SlowShard measureShard(
+      ShardReport report, SlowShardReasons reasons, Set<Integer> unreachableShardIds) {
+    ShardProgressTracker tracker = getTracker(report);
+    Work work = Work.measureShard(report);
+    boolean isIdle = report.phase() == ShardPhase.IDLE;
+    boolean isUnreachable = unreachableShardIds.contains(report.shardId());
+    boolean isKnown = !isIdle && !isUnreachable;
+    OptionalDouble seconds =
+        isKnown && !controls.paused() && report.invalidRows().isEmpty()
+            ? tracker.estimateRemainingSeconds(work)
+            : OptionalDouble.empty();
+    return new SlowShard(
+        report.shardId(),
+        isIdle ? 0 : Math.min(work.getPercent(), MAX_UNFINISHED_PERCENT),
+        work.totalRows() - work.copiedRows(),
+        report.waitingFor(),
+        isKnown && work.getRemainingWork() > 0 ? tracker.computeRowsPerSecond() : 0,
+        seconds.isPresent() ? Long.valueOf((long) Math.ceil(seconds.getAsDouble())) : null,
+        isUnreachable ? "its primary does not answer" : reasons.describeShard(report, tracker));
+  }
+
+  private Condition classifyCondition(List<ShardReport> reports, boolean isEveryShardReady) {
+    if (controls.paused()) {
+      return Condition.PAUSED;
+    } else if (reports.stream().anyMatch(report -> !report.invalidRows().isEmpty())) {
+      return Condition.INVALID_ROWS;
+    } else if (isEveryShardReady) {
+      return controls.postponed() ? Condition.POSTPONED : Condition.FINISHING;
     }
-    return 0;
+    return trackers.values().stream()
+            .flatMap(tracker -> tracker.findGrowingCopy().stream())
+            .allMatch(GrowingCopy::isConverging)
+        ? Condition.BUILDING
+        : Condition.NOT_CONVERGING;
+  }
+
+  /** Returns the median of the positive values, or 0 if there is none. */
+  private static double computeMedian(
+      List<ShardReport> reports, ToDoubleFunction<ShardReport> measure) {
+    double[] values =
+        reports.stream().mapToDouble(measure).filter(value -> value > 0).sorted().toArray();
+    return values.length == 0
+        ? 0
+        : (values[(values.length - 1) / 2] + values[values.length / 2]) / 2;
   }
 
   private static String describeWait(Transition transition, List<ShardReport> reports) {
@@ -165,24 +171,5 @@ final class ProgressTracker {
             .map(report -> " (shard " + report.shardId() + ": " + report.waitingFor() + ")")
             .orElse("");
     return condition + " on " + AbortReasons.formatShardIds(shardIds) + detail;
-  }
-
-  private static Work measureShard(ShardReport report) {
-    return report.partitions().stream()
-        .map(ProgressTracker::measurePartition)
-        .reduce(Work.NONE, Work::add);
-  }
-
-  private static Work measurePartition(PartitionProgress progress) {
-    long totalRows = Math.max(progress.totalRows(), progress.copiedRows());
-    double weight = (double) Math.max(totalRows, 1);
-    double fraction =
-        switch (progress.phase()) {
-          case PENDING, COPYING -> COPY_FRACTION * progress.copiedRows() / weight;
-          case INDEXING -> COPY_FRACTION;
-          case CATCHING_UP, VERIFYING -> 0.95;
-          case READY -> 1;
-        };
-    return new Work(progress.copiedRows(), totalRows, fraction * weight, weight);
   }
 }

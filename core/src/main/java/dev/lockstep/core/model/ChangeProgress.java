@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  * The coordinator's aggregate of the latest shard reports. It is never stored.
  *
  * @param percent that of the slowest shard, from 0 to 100
- * @param etaSeconds null while the change is paused, or a shard's rate is unknown or zero
+ * @param etaSeconds null if that of any shard is
  * @param waitingFor the condition on which the next transition depends
- * @param slowestShards the unfinished shards with the lowest percentage, at most five
+ * @param slowestShards at most five unfinished shards: first those without an ETA, then those that
+ *     will end last
  * @param shards the latest report of each shard that has answered; empty unless requested
  * @param workPercent the completed share of the work of all shards, from 0 to 100
  * @param unknownShardIds the shards without a current report, which make percentages lower bounds
  * @param invalidRows the first rows whose correction the change awaits
+ * @param condition null from a coordinator of an earlier release
  */
 public record ChangeProgress(
     String changeId,
@@ -30,8 +32,36 @@ public record ChangeProgress(
     List<ShardReport> shards,
     @OptionalField double workPercent,
     @OptionalField List<Integer> unknownShardIds,
-    @OptionalField List<InvalidRow> invalidRows) {
-  /** A shard that is not READY yet. */
+    @OptionalField List<InvalidRow> invalidRows,
+    @OptionalField @Nullable Condition condition) {
+  /** Whether a change advances by itself, and if not, why. The first that applies is reported. */
+  public enum Condition {
+    PAUSED,
+    /** A copy waits for the correction of rows that the new schema rejects. */
+    INVALID_ROWS,
+    /** A partition grows at least as fast as it is copied. */
+    NOT_CONVERGING,
+    BUILDING,
+    /** Every shard is ready, and the vote waits for the cutover command. */
+    POSTPONED,
+    /** Every shard is ready, and the vote is about to open, is open or is being applied. */
+    FINISHING
+  }
+
+  /**
+   * A shard that is not READY yet.
+   *
+   * @param etaSeconds null if the shard is paused, does not converge, awaits the correction of
+   *     rows, or has made no progress for longer than its estimate
+   * @param reason what the shard is doing and what slows it, including {@code waitingFor}; null
+   *     from a coordinator of an earlier release
+   */
   public record SlowShard(
-      int shardId, double percent, long remainingRows, @Nullable String waitingFor) {}
+      int shardId,
+      double percent,
+      long remainingRows,
+      @Nullable String waitingFor,
+      @OptionalField double rowsPerSecond,
+      @OptionalField @Nullable Long etaSeconds,
+      @OptionalField @Nullable String reason) {}
 }

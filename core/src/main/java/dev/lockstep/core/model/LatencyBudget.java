@@ -17,6 +17,9 @@ public record LatencyBudget(long limitMicros, boolean explicit, double meanWrite
   /** The default limit, as a multiple of the 99th percentile without the change. */
   public static final int TOLERATED_RATIO = 2;
 
+  /** Any bulk work raises p99 towards this value, so a lower default only prolongs a change. */
+  public static final long MIN_DEFAULT_LIMIT_MICROS = 32_000;
+
   /**
    * Derives the budget from the recent writes. Returns {@code requested} if there were none.
    *

@@ -7,5 +7,10 @@ public enum PartitionPhase {
   INDEXING,
   CATCHING_UP,
   VERIFYING,
-  READY
+  READY;
+
+  /** Returns whether the partition's build has started and not ended. */
+  public boolean isRunning() {
+    return this != PENDING && this != READY;
+  }
 }

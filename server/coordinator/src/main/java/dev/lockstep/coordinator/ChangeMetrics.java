@@ -29,6 +29,19 @@ record ChangeMetrics(PrometheusRegistry registry, Supplier<List<ChangeProgress>>
         change -> change.etaSeconds() == null ? Double.NaN : change.etaSeconds().doubleValue());
     Metrics.registerGauge(
         registry,
+        "lockstep_change_condition",
+        "1 for the current condition of a change, and 0 for the others",
+        List.of("change_id", "condition"),
+        gauge -> {
+          for (ChangeProgress change : changes.get()) {
+            for (ChangeProgress.Condition condition : ChangeProgress.Condition.values()) {
+              gauge.call(
+                  change.condition() == condition ? 1 : 0, change.changeId(), condition.name());
+            }
+          }
+        });
+    Metrics.registerGauge(
+        registry,
         "lockstep_change_shards",
         "Shards in each phase",
         List.of("change_id", "phase"),

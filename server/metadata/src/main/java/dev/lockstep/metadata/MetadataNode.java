@@ -149,6 +149,7 @@ public final class MetadataNode
   }
 
   private void registerGauges() {
+    new OutcomeMetrics(() -> replica).registerGauge(context.metrics());
     Metrics.registerGauge(
         context.metrics(),
         "lockstep_metadata_caught_up",

@@ -75,12 +75,7 @@ final class StatusText {
           "shards", "no current report from " + AbortReasons.formatShardIds(unknownShardIds));
     }
     for (ChangeProgress.SlowShard shard : progress.slowestShards()) {
-      if (!unknownShardIds.contains(shard.shardId())) {
-        printField(
-            "slowest",
-            String.format(Locale.ROOT, "shard %d at %.1f%%", shard.shardId(), shard.percent())
-                + formatWait(shard.waitingFor()));
-      }
+      printField("slowest", formatSlowShard(shard, !unknownShardIds.contains(shard.shardId())));
     }
     Map<String, List<Integer>> shardIdsByProblem = new TreeMap<>();
     for (ShardReport report : progress.shards()) {
@@ -99,6 +94,21 @@ final class StatusText {
                         .formatted(AbortReasons.formatShardIds(entry.getValue()), entry.getKey())));
   }
 
+  private static String formatSlowShard(ChangeProgress.SlowShard shard, boolean isKnown) {
+    StringBuilder text = new StringBuilder("shard " + shard.shardId());
+    Long etaSeconds = shard.etaSeconds();
+    if (isKnown) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              " at %.1f%%, %,.0f rows/s, ETA %s",
+              shard.percent(),
+              shard.rowsPerSecond(),
+              etaSeconds == null || etaSeconds == 0 ? "unknown" : formatSeconds(etaSeconds)));
+    }
+    return text + (shard.reason() == null ? formatWait(shard.waitingFor()) : ": " + shard.reason());
+  }
+
   static String formatProgress(ChangeStatus status) {
     StringBuilder text =
         new StringBuilder(
@@ -110,6 +120,9 @@ final class StatusText {
     }
     if (progress != null && progress.etaSeconds() != null) {
       text.append(", ETA ").append(formatSeconds(progress.etaSeconds()));
+    } else if (progress != null
+        && progress.condition() == ChangeProgress.Condition.NOT_CONVERGING) {
+      text.append(", not converging");
     }
     return toSingleLine(text + formatWait(status.waitingFor()));
   }

@@ -41,6 +41,9 @@ public final class Throttle {
 
   private static final String MACHINE_WAIT = "the bulk work of other nodes on this machine";
 
+  private static final String GRANT_LIMIT_WAIT =
+      "the throttle, which gives priority to clients' writes and to growing partitions";
+
   /**
    * Clients have priority for connections, so more workers than are reserved need many free ones.
    */
@@ -140,6 +143,18 @@ public final class Throttle {
   /** Describes why no task is being admitted. */
   public Optional<String> findWait() {
     return disk.findWait().or(() -> Optional.ofNullable(waitReason));
+  }
+
+  /** Describes a grant that slows the running tasks without suspending them. */
+  public Optional<String> findGrantLimit() {
+    return createDemand().hasRunningTask() && !grant.equals(BulkGrant.UNLIMITED)
+        ? Optional.of(GRANT_LIMIT_WAIT)
+        : Optional.empty();
+  }
+
+  /** Returns whether {@code wait} is a result of {@link #findGrantLimit}. */
+  public static boolean describesGrantLimit(String wait) {
+    return wait.equals(GRANT_LIMIT_WAIT);
   }
 
   /** Waits until the change is not paused and the rate limit permits {@code rowCount} more rows. */

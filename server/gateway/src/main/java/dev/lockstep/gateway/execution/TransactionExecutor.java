@@ -75,6 +75,10 @@ record TransactionExecutor(Session session) {
       session.sendNotice(
           "WARNING", SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
     }
+    // A COMMIT with queued DDL lasts as long as its change.
+    session
+        .getRequestTimer()
+        .markTransactionEnd(commits && transaction.getSchemaStatements().isEmpty());
     if (commits) {
       commitTransaction();
     } else {

@@ -87,7 +87,7 @@ final class MessageLoop {
       }
       channel.releaseMessage();
       if (endsCycle) {
-        session.getRequestTimer().finishRequest();
+        session.getRequestTimer().finishRequest(session.getTransactionStatus() == 'I');
         sendReadyForQuery();
       }
     }

@@ -12,7 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The durations and errors of client requests. A request lasts from a client's first message to the
- * gateway's ReadyForQuery, so it includes retries and an implicit commit. Thread-safe.
+ * gateway's ReadyForQuery, so it includes retries and an implicit commit. The COMMIT of a
+ * transaction that has written is a write of its own. Thread-safe.
  */
 public final class RequestMetrics {
   /** A client can raise any SQLSTATE, so the number of label values requires a limit. */
@@ -75,6 +76,7 @@ public final class RequestMetrics {
     private boolean hasQuery;
     private volatile boolean hasWrite;
     private boolean hasError;
+    private boolean hasUncommittedWrite;
 
     private Timer() {}
 
@@ -104,9 +106,22 @@ public final class RequestMetrics {
     public void markQuery(boolean isWrite) {
       hasQuery = true;
       hasWrite |= isWrite;
+      hasUncommittedWrite |= isWrite;
     }
 
-    public void finishRequest() {
+    /**
+     * Records that the transaction is about to end.
+     *
+     * @param commitsRows whether the request counts as a write if the transaction has written
+     */
+    public void markTransactionEnd(boolean commitsRows) {
+      hasWrite |= commitsRows && hasUncommittedWrite;
+      hasUncommittedWrite = false;
+    }
+
+    /** {@code isIdle} is false if a transaction block remains open. */
+    public void finishRequest(boolean isIdle) {
+      hasUncommittedWrite &= !isIdle;
       DistributionDataPoint durations = hasWrite ? writes : hasQuery ? reads : others;
       durations.observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
       if (hasWrite && hasError) {

@@ -15,6 +15,7 @@ import dev.lockstep.core.participant.Participant;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.PeerServers;
+import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.change.move.MoveSourceChange;
 import dev.lockstep.postgres.change.move.MoveTargetChange;
@@ -260,6 +261,7 @@ final class LocalChange {
     // A yes vote is final.
     boolean votesNo = phase != ShardPhase.PREPARED && phase != ShardPhase.COMMITTED;
     Intent intent = getIntent();
+    Optional<String> wait = Optional.ofNullable(progress.waitingFor());
     return new ShardReport(
         intent.shardId(),
         intent.changeId(),
@@ -268,8 +270,9 @@ final class LocalChange {
             ? AbortReasons.formatReason(failure.message(), failure.sqlState())
             : null,
         Optional.ofNullable(operationDelay)
-            .or(() -> Optional.ofNullable(progress.waitingFor()))
+            .or(() -> wait.filter(text -> !Throttle.describesGrantLimit(text)))
             .or(loadMonitor::describeHotRows)
+            .or(() -> wait)
             .orElse(null),
         intent.listBuiltPartitions().stream()
             .map(partition -> describePartition(partition, progress))
@@ -285,6 +288,10 @@ final class LocalChange {
   private static PartitionProgress describePartition(Partition partition, BuildProgress progress) {
     var state = progress.partitions().getOrDefault(partition.name(), PENDING);
     return new PartitionProgress(
-        partition.partitionId(), state.phase(), state.copiedRows(), state.totalRows());
+        partition.partitionId(),
+        state.phase(),
+        state.copiedRows(),
+        state.totalRows(),
+        state.phase().isRunning() ? partition.name() : null);
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.common.Json;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
+import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.rpc.Passwords;
 import java.net.URI;
@@ -78,6 +79,49 @@ class HttpEndpointTest {
   }
 
   @Test
+  void onlyACommitAfterAWriteCountsAsAWrite() throws Exception {
+    fixture.createTable("committed", 3, 10);
+    String writeCount = "lockstep_gateway_request_duration_seconds_count{kind=write}";
+    long initialCount = Long.parseLong(scrapeMetrics("gateway-0").get(writeCount));
+
+    try (Connection connection = fixture.cluster().connectToGateway()) {
+      connection.setAutoCommit(false);
+      Jdbc.execute(connection, "UPDATE committed SET revision = 2");
+      Jdbc.execute(connection, "SELECT count(*) FROM committed");
+      connection.commit();
+      Jdbc.execute(connection, "UPDATE committed SET revision = 3");
+      connection.rollback();
+      Jdbc.execute(connection, "SELECT count(*) FROM committed");
+      connection.commit();
+    }
+
+    assertThat(scrapeMetrics("gateway-0"))
+        .containsEntry(writeCount, Long.toString(initialCount + 3));
+  }
+
+  @Test
+  void metadataLeaderReportsOutcomes() throws Exception {
+    fixture.createTable("decided", 3, 10);
+    fixture.runCli(0, "alter", "--id=good", "-c", "ALTER TABLE decided ADD note text");
+    fixture.submitCopy("withdrawn", "ALTER TABLE decided ADD other text", "--postpone");
+    fixture.runCli(0, "cancel", "withdrawn");
+    fixture.submitCopy("failed", "ALTER TABLE decided ADD third text", "--postpone");
+    fixture
+        .cluster()
+        .getConnection()
+        .metadata()
+        .execute(
+            new ChangeCommand.Cancel("failed", "shard 0: a fault", System.currentTimeMillis()));
+
+    String metric = "lockstep_change_decision_timestamp_seconds{change_id=%s,outcome=%s}";
+    assertThat(scrapeMetrics("metadata-0"))
+        .containsKeys(
+            metric.formatted("good", "COMMITTED"),
+            metric.formatted("withdrawn", "CANCELLED"),
+            metric.formatted("failed", "FAILED"));
+  }
+
+  @Test
   void coordinatorReportsAChangeUntilItEnds() throws Exception {
     fixture.createTable("changed", 3, 100);
     fixture.submitCopy("observed", "ALTER TABLE changed ADD note text", "--postpone");
@@ -85,6 +129,8 @@ class HttpEndpointTest {
         () ->
             assertThat(scrapeLeaseHolder())
                 .containsEntry("lockstep_change_shards{change_id=observed,phase=READY}", "3.0")
+                .containsEntry(
+                    "lockstep_change_condition{change_id=observed,condition=POSTPONED}", "1.0")
                 .containsEntry("lockstep_change_copied_rows{change_id=observed}", "300.0")
                 .containsEntry("lockstep_change_progress_ratio{change_id=observed}", "1.0"));
 

@@ -195,6 +195,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
             .or(throttle::findWait)
             .or(build.getFailures()::findRetryReason)
             .or(() -> Optional.ofNullable(current).flatMap(BuildScheduler::findUpdateConflict))
+            .or(throttle::findGrantLimit)
             .orElse(null),
         current == null ? Map.of() : current.getPartitionStates());
   }

@@ -129,6 +129,7 @@ final class InPlaceBuild {
             .or(earlyObjects.locks()::findWait)
             .or(throttle::findWait)
             .or(failures::findRetryReason)
+            .or(throttle::findGrantLimit)
             .orElse(null),
         scheduler.getPartitionStates());
   }

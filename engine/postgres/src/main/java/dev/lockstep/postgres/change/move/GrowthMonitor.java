@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /** Measures how fast a moving partition grows on its source, while it is being built. */
 final class GrowthMonitor implements AutoCloseable {
@@ -19,12 +20,15 @@ final class GrowthMonitor implements AutoCloseable {
 
   private final SourcePartition source;
   private final BooleanSupplier isBuilding;
+  private final LongConsumer sizeListener;
   private final PeriodicTask task = new PeriodicTask("growth", SAMPLE_INTERVAL, this::sampleSize);
   private final Deque<Sample> samples = new ArrayDeque<>();
   private volatile double bytesPerSecond;
   private volatile boolean closed;
 
-  GrowthMonitor(SourcePartition source, BooleanSupplier isBuilding) {
+  /** {@code sizeListener} receives each sample of the heap's size, in bytes. */
+  GrowthMonitor(SourcePartition source, BooleanSupplier isBuilding, LongConsumer sizeListener) {
+    this.sizeListener = sizeListener;
     this.source = source;
     this.isBuilding = isBuilding;
   }
@@ -50,6 +54,7 @@ final class GrowthMonitor implements AutoCloseable {
       discardSamples();
       return;
     }
+    sizeListener.accept(samples.getLast().byteCount());
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }

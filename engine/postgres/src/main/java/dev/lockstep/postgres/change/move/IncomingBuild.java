@@ -74,6 +74,13 @@ final class IncomingBuild extends PartitionBuild {
     return System.nanoTime() - readyUntilNanos < 0;
   }
 
+  /** The copy follows a growing source, so its estimated row count does too. */
+  void recordSourceSize(long heapBytes) {
+    if (getPhase() == PartitionPhase.COPYING) {
+      totalRowCount = (long) (rowsPerBlock * heapBytes / ChunkCursor.BLOCK_BYTES);
+    }
+  }
+
   /** Runs until an interrupt or a failure, after which it may be called again. */
   void buildPartition() throws SQLException, InterruptedException {
     BuildCheckpoint checkpoint =

@@ -262,7 +262,10 @@ public final class MoveTargetChange extends ForwardingChange {
                 spoolDirectory,
                 peers::confirmReplication));
     GrowthMonitor growth =
-        new GrowthMonitor(source, () -> build.getState().phase() != PartitionPhase.READY);
+        new GrowthMonitor(
+            source,
+            () -> build.getState().phase() != PartitionPhase.READY,
+            build::recordSourceSize);
     growth.start();
     Thread thread =
         Thread.ofVirtual()
@@ -315,6 +318,13 @@ public final class MoveTargetChange extends ForwardingChange {
     return Optional.ofNullable(builds.get(move.newPartitionId())).map(RunningBuild::build);
   }
 
+  private Optional<String> findThrottleWait(Move move) {
+    return Optional.ofNullable(builds.get(move.newPartitionId()))
+        .filter(running -> running.build().getPhase().isRunning())
+        .map(RunningBuild::throttle)
+        .flatMap(buildThrottle -> buildThrottle.findWait().or(buildThrottle::findGrantLimit));
+  }
+
   @Override
   public BuildProgress getProgress() {
     BuildProgress progress = local.getProgress();
@@ -329,6 +339,7 @@ public final class MoveTargetChange extends ForwardingChange {
                 .getDiskGuard()
                 .findWait()
                 .or(failures::findRetryReason)
+                .or(() -> findThrottleWait(move))
                 .orElse(
                     "partition %s of shard %d"
                         .formatted(move.partition().name(), move.getSourceShardId()));

@@ -20,9 +20,6 @@ public final class LatencyController {
 
   private static final Duration WINDOW = Duration.ofSeconds(1);
 
-  /** Any bulk work raises p99 towards this value, so a lower default only prolongs a change. */
-  private static final long MIN_LIMIT_MICROS = 32_000;
-
   /** A host on which most writes take longer has a backlog, which bulk work would prolong. */
   private static final long OVERLOAD_LIMIT_MICROS = 250_000;
 
@@ -146,7 +143,10 @@ public final class LatencyController {
     if (budget != null && budget.explicit()) {
       return budget.limitMicros();
     }
-    long floorMicros = controls.maxRowsPerSecond() == 0 ? MIN_LIMIT_MICROS : OVERLOAD_LIMIT_MICROS;
+    long floorMicros =
+        controls.maxRowsPerSecond() == 0
+            ? LatencyBudget.MIN_DEFAULT_LIMIT_MICROS
+            : OVERLOAD_LIMIT_MICROS;
     return Math.max(
         Math.max(floorMicros, budget == null ? 0 : budget.limitMicros()),
         LatencyBudget.TOLERATED_RATIO * baselineMicros);
