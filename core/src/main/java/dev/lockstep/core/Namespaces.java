@@ -44,6 +44,11 @@ public final class Namespaces {
     return getLive(tableId) + "_d" + targetVersion;
   }
 
+  /** Returns the namespace that lists the partitions of a repack. */
+  public static String getRepackQueue(long tableId, long targetVersion) {
+    return getLive(tableId) + "_q" + targetVersion;
+  }
+
   /** Returns the namespace in which a change builds the partitions that move to the shard. */
   public static String getIncoming(long tableId, long targetVersion) {
     return getLive(tableId) + "_i" + targetVersion;

@@ -56,7 +56,7 @@ final class DecisionSlot {
       Outcome outcome,
       @Nullable String reason,
       long timestampMillis) {
-    if (outcome == Outcome.COMMIT) {
+    if (outcome == Outcome.COMMIT && change.plan().publishesVersion()) {
       for (Change member : state.listMembers(change)) {
         Table table = state.catalog.findTable(member.tableId()).orElseThrow();
         state.putTable(

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     each time that the coordinator adds moves.
  * @param retention null unless the change stays revertible after its COMMIT
  * @param reversal null unless the change reverts a retained one
+ * @param repack null unless the change only rebuilds partitions; {@code statements} is then only
+ *     display text
  */
 public record ChangePlan(
     List<String> statements,
@@ -39,7 +41,8 @@ public record ChangePlan(
     @OptionalField @Nullable ChangeGroup group,
     @OptionalField int moveRevision,
     @OptionalField @Nullable Retention retention,
-    @OptionalField @Nullable Reversal reversal) {
+    @OptionalField @Nullable Reversal reversal,
+    @OptionalField @Nullable Repack repack) {
   /** The plan that the shards {@code shardIds} run. */
   public record ShardPlan(List<Integer> shardIds, ChangePlan plan) {}
 
@@ -123,6 +126,7 @@ public record ChangePlan(
         group,
         0,
         null,
+        null,
         null);
   }
 
@@ -155,12 +159,15 @@ public record ChangePlan(
         group,
         moveRevision,
         retention,
-        reversal);
+        reversal,
+        repack);
   }
 
   /** Returns whether the statements are known to be valid for partitions with {@code key}. */
   public boolean preservesSubpartitionKey(PartitionKey key) {
-    return statements.isEmpty() || key.column().equals(constants.get(SUBPARTITION_COLUMN));
+    return statements.isEmpty()
+        || repack != null
+        || key.column().equals(constants.get(SUBPARTITION_COLUMN));
   }
 
   public ChangePlan withSubpartitionKey(PartitionKey key) {
@@ -204,7 +211,8 @@ public record ChangePlan(
         group,
         moveRevision,
         retention,
-        reversal);
+        reversal,
+        repack);
   }
 
   public ChangePlan withMoves(List<Move> newMoves) {
@@ -225,7 +233,8 @@ public record ChangePlan(
         group,
         newRevision,
         retention,
-        reversal);
+        reversal,
+        repack);
   }
 
   public ChangePlan withWaitOnInvalidRow(boolean waits) {
@@ -242,7 +251,8 @@ public record ChangePlan(
         group,
         moveRevision,
         retention,
-        reversal);
+        reversal,
+        repack);
   }
 
   public ChangePlan withGroup(ChangeGroup newGroup) {
@@ -259,7 +269,8 @@ public record ChangePlan(
         newGroup,
         moveRevision,
         retention,
-        reversal);
+        reversal,
+        repack);
   }
 
   public ChangePlan withResultingSchema(TableSchema schema) {
@@ -276,7 +287,8 @@ public record ChangePlan(
         group,
         moveRevision,
         retention,
-        reversal);
+        reversal,
+        repack);
   }
 
   public ChangePlan withRetention(@Nullable Retention newRetention) {
@@ -293,7 +305,8 @@ public record ChangePlan(
         group,
         moveRevision,
         newRetention,
-        reversal);
+        reversal,
+        repack);
   }
 
   public ChangePlan withReversal(Reversal newReversal) {
@@ -310,7 +323,32 @@ public record ChangePlan(
         group,
         moveRevision,
         retention,
-        newReversal);
+        newReversal,
+        repack);
+  }
+
+  /** Returns the plan of a repack of a table that has {@code schema}. */
+  public static ChangePlan ofRepack(String description, TableSchema schema, Repack repack) {
+    return new ChangePlan(
+        List.of(description),
+        Map.of("timezone", "UTC"),
+        Strategy.COPY,
+        "each partition is copied",
+        Map.of(),
+        schema,
+        List.of(),
+        List.of(),
+        false,
+        null,
+        0,
+        null,
+        null,
+        repack);
+  }
+
+  /** Returns whether the COMMIT gives the table the change's target version. */
+  public boolean publishesVersion() {
+    return repack == null;
   }
 
   /** Returns whether the swap must keep the retired tables for the reverse change. */

@@ -431,6 +431,7 @@ final class SnapshotRebuilder {
       // A shard swaps before it stores the catalog that contains the revision.
       if (change.tableId() == table.tableId()
           && change.hasOutcome(Outcome.COMMIT)
+          && change.plan().publishesVersion()
           && change.targetVersion() > table.schemaVersion()) {
         table =
             table.withRevision(

@@ -104,7 +104,7 @@ public final class StepLog {
         action == ShardAction.BEGIN,
         Json.toText(change.withHandoffOpen(action == ShardAction.HAND_OFF)));
     Intent intent = change.intent();
-    if (action == ShardAction.SWAP && intent != null) {
+    if (action == ShardAction.SWAP && intent != null && intent.plan().publishesVersion()) {
       Jdbc.update(
           connection,
           "UPDATE lockstep.managed_table SET schema_version = ? WHERE table_id = ?",

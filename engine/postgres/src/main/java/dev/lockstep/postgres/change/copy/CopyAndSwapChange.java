@@ -98,6 +98,17 @@ public final class CopyAndSwapChange implements ChangeExecution {
       TableLayout layout,
       ChangeConnections connections,
       TableHosting hosting) {
+    this(environment, intent, layout, connections, hosting, null);
+  }
+
+  /** {@code omittedNames} reads the partitions that get no copy; null selects those that move. */
+  public CopyAndSwapChange(
+      ShardEnvironment environment,
+      Intent intent,
+      TableLayout layout,
+      ChangeConnections connections,
+      TableHosting hosting,
+      Jdbc.@Nullable TransactionBody<List<String>> omittedNames) {
     this.environment = environment;
     this.layout = layout;
     this.intent = intent;
@@ -105,7 +116,9 @@ public final class CopyAndSwapChange implements ChangeExecution {
     this.connections = connections;
     this.checkpoints = new Checkpoints(layout);
     this.outgoing = new OutgoingPartitions(intent, layout);
-    this.hierarchy = new ShadowHierarchy(layout, checkpoints, outgoing::readNames);
+    this.hierarchy =
+        new ShadowHierarchy(
+            layout, checkpoints, omittedNames == null ? outgoing::readNames : omittedNames);
     this.blockers = hosting.createBlockerMonitor(Strategy.COPY);
     this.blockerSampling =
         new PeriodicTask(

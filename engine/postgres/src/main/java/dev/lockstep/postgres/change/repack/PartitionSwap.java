@@ -1,0 +1,104 @@
+package dev.lockstep.postgres.change.repack;
+
+import static dev.lockstep.core.Sql.quoteIdentifier;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.LockPolicy;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.capture.CaptureLifecycle;
+import dev.lockstep.postgres.change.checkpoint.Checkpoints;
+import dev.lockstep.postgres.change.checkpoint.Checkpoints.Stage;
+import dev.lockstep.postgres.change.plan.CheckConstraint;
+import dev.lockstep.postgres.change.shadow.ShadowIntegrity;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Replaces one live partition with its mirrored copy, under the same parent. PostgreSQL's lock
+ * alone excludes the clients: their statements stay valid, so no gate closes.
+ */
+record PartitionSwap(TableLayout layout, String name) {
+  /** Lets the swap's ATTACH PARTITION skip its scan. The copy must still be empty. */
+  void addBoundConstraint(Connection connection) throws SQLException {
+    String condition =
+        Jdbc.queryOne(
+            connection,
+            "SELECT coalesce(pg_get_partition_constraintdef(?::regclass), 'true')",
+            row -> row.getString(1),
+            layout.qualifyLive(name));
+    VerbatimSql.executeAll(
+        connection,
+        List.of(
+            "ALTER TABLE %s ADD CONSTRAINT %s CHECK (%s)"
+                .formatted(layout.qualifyShadow(name), getBoundConstraint(), condition)));
+  }
+
+  /** Waits for the open transactions on the table, and commits the stage SWAPPED with the swap. */
+  void swapPartition(WriterLocks locks, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    List<String> statements = new ArrayList<>();
+    locks.runTransaction(
+        new WriterLocks.LockedTransaction(
+            layout.getLiveTable(),
+            "ACCESS EXCLUSIVE",
+            ChangeConnections.Durability.LOCAL,
+            // The lock displaces an autovacuum of the copy before any client waits.
+            hook.andThen(
+                connection -> WriterLocks.lockDefinition(connection, layout.getShadowTable())),
+            connection -> {
+              statements.clear();
+              statements.addAll(buildStatements(connection));
+            },
+            connection -> {
+              Checkpoints checkpoints = new Checkpoints(layout);
+              checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
+              new ShadowIntegrity(layout).lockAndCheckShadow(connection);
+              Jdbc.execute(connection, "LOCK TABLE " + layout.getShadowTable());
+              new CaptureLifecycle(layout, checkpoints).retireCapture(connection);
+              VerbatimSql.executeAll(connection, statements);
+            }),
+        LockPolicy.WAIT);
+  }
+
+  private List<String> buildStatements(Connection connection) throws SQLException {
+    String live = layout.qualifyLive(name);
+    String copy = layout.qualifyShadow(name);
+    String retired = quoteIdentifier(layout.retiredNamespace());
+    String bound =
+        Jdbc.queryOne(
+            connection,
+            "SELECT pg_get_expr(relpartbound, oid) FROM pg_class WHERE oid = ?::regclass",
+            row -> row.getString(1),
+            live);
+    List<String> statements = new ArrayList<>();
+    // Existing rows may violate a NOT VALID constraint, so the copy has none until now.
+    for (CheckConstraint constraint :
+        CheckConstraint.readConstraints(connection, layout.getLiveTable())) {
+      if (!constraint.validated()
+          && List.of(layout.tableName(), name).contains(constraint.tableName())) {
+        statements.addAll(constraint.buildAddStatements(layout.shadowNamespace()));
+      }
+    }
+    statements.addAll(
+        List.of(
+            "ALTER TABLE %s DETACH PARTITION %s".formatted(layout.getShadowTable(), copy),
+            "ALTER TABLE %s DETACH PARTITION %s".formatted(layout.getLiveTable(), live),
+            "CREATE SCHEMA " + retired,
+            "ALTER TABLE %s SET SCHEMA %s".formatted(live, retired),
+            "ALTER TABLE %s SET SCHEMA %s".formatted(copy, quoteIdentifier(layout.liveNamespace())),
+            "ALTER TABLE %s ATTACH PARTITION %s %s".formatted(layout.getLiveTable(), live, bound),
+            "ALTER TABLE %s DROP CONSTRAINT %s".formatted(live, getBoundConstraint())));
+    return statements;
+  }
+
+  private String getBoundConstraint() {
+    return quoteIdentifier(layout.getTemporaryName("live_bound"));
+  }
+}
