@@ -22,6 +22,17 @@ final class CommitObserver {
     void run() throws SQLException, InterruptedException;
   }
 
+  /**
+   * A commit is visible to snapshots before it invalidates the catalog caches of other sessions,
+   * which until then resolve names to the old objects. It releases its locks after both.
+   */
+  private static final String QUERY_COMPLETION =
+      """
+      SELECT CASE WHEN pg_visible_in_snapshot(id, pg_current_snapshot()) AND pg_xact_status(id) = 'committed'
+        THEN NOT EXISTS (SELECT FROM pg_catalog.pg_locks WHERE transactionid = id::xid) ELSE false END
+      FROM CAST(? AS xid8) id
+      """;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
   private final ChangeConnections connections;
@@ -64,13 +75,7 @@ final class CommitObserver {
       throws SQLException, InterruptedException {
     while (!thread.join(POLL_INTERVAL)) {
       String id = transactionId;
-      if (id != null
-          && Jdbc.queryOne(
-              connection,
-              "SELECT pg_visible_in_snapshot(id, pg_current_snapshot()) AND pg_xact_status(id) ="
-                  + " 'committed' FROM CAST(? AS xid8) id",
-              row -> row.getBoolean(1),
-              id)) {
+      if (id != null && Jdbc.queryOne(connection, QUERY_COMPLETION, row -> row.getBoolean(1), id)) {
         return true;
       }
     }
