@@ -1,5 +1,6 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.cli.change.RevertCommand;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.cli.adoption.AdoptCommand;
@@ -50,6 +51,7 @@ public final class Main {
           BenchCommand.class,
           ChaosCommand.class,
           AlterCommand.class,
+ RevertCommand.class,
           MoveCommand.class,
           RebalanceCommand.class,
           StatusCommand.class,

@@ -41,10 +41,12 @@ public record ConcurrentVerifier(ClusterConnection cluster) {
     return cluster.metadata().query(new Query.GetCatalog());
   }
 
+  /** A reverse change leaves the definitions alone until the revert is requested. */
   private Optional<String> findRunningChange(long tableId) {
     return cluster.metadata().query(new Query.GetCoordinatorView()).changes().stream()
         .map(ActiveChange::change)
         .filter(change -> change.tableId() == tableId && change.state() == ChangeState.RUNNING)
+        .filter(change -> change.plan().reversal() == null || !change.controls().postponed())
         .map(Change::changeId)
         .findFirst();
   }

@@ -1,5 +1,7 @@
 package dev.lockstep.core.model;
 
+import java.util.Map;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -10,7 +12,7 @@ import java.util.List;
  *
  * @param durationMillis the time from the COMMIT to the expiry of the reverse change
  * @param reversePlan IN_PLACE runs inverse DDL; COPY swaps the retired tables back
- * @param addedColumns the definitions of the columns that a revert discards
+ * @param addedColumns the names of the columns that a revert discards
  * @param reverseVersion the reverse change's target version, which the submission allocates
  */
 public record Retention(
@@ -19,6 +21,11 @@ public record Retention(
   public static final String SETTING = "lockstep.retain";
 
   private static final String REVERSE_ID_SUFFIX = ".revert";
+
+  /** Returns the duration that a client's {@code settings} request, as the text of an interval. */
+  public static Optional<String> findSetting(Map<String, String> settings) {
+    return Optional.ofNullable(settings.get(SETTING)).filter(text -> !text.matches("(?i)|0|off"));
+  }
 
   /** Returns the id of the change that reverts the change or group member {@code changeId}. */
   public static String getReverseId(String changeId) {

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.SqlState;
@@ -75,6 +76,10 @@ public final class ChangeClient {
           "a change cannot modify several tables while a node runs an earlier release",
           "Upgrade every node first, or submit one change per table.");
     }
+    if (Retention.findSetting(request.settings()).isPresent() && preflight.shards().hasOutdatedNode(NodeHealth::supportsRetention)) {
+      throw SqlException.createUnsupported(
+          "a change cannot be retained while a node runs an earlier release", "Upgrade every node first.");
+    }
     List<ChangePreview> previews = preflight.previewMembers(members, request);
     checkDistinctIndexNames(previews);
     return previews;
@@ -102,12 +107,11 @@ public final class ChangeClient {
   }
 
   private void checkNoRunningChange(Predicate<Change> isConflicting) {
-    for (Change change : listRunningChanges()) {
+    for (Change change : listRunningChanges().reversed()) {
       if (isConflicting.test(change)) {
         throw new SqlException(
             RejectionCode.CHANGE_IN_PROGRESS.getSqlState(),
-            "change %s is running on table \"%s\""
-                .formatted(change.findGroupId(), change.tableName()),
+            change.describeConflict(),
             "Wait for it to end, or cancel it.");
       }
     }
@@ -326,6 +330,31 @@ public final class ChangeClient {
         options,
         timestampMillis,
         edit);
+  }
+
+  /**
+   * Returns the status of the running or committed change that reverts {@code changeId}, which may
+   * also be that reverse change. Modifies nothing, and throws 55000 if there is none.
+   */
+  public ChangeStatus readReverseStatus(String changeId) {
+    List<Change> members = readMembers(changeId, DEFAULT_QUORUM_TIMEOUT);
+    String obstacle;
+    if (members.isEmpty()) {
+      obstacle = "it does not exist";
+    } else if (members.getFirst().plan().reversal() != null) {
+      if (!members.getFirst().hasOutcome(Outcome.ABORT)) {
+        return describeGroup(members);
+      }
+      obstacle = "the retention has ended: " + members.getFirst().reason();
+    } else if (!members.getFirst().hasOutcome(Outcome.COMMIT)) {
+      obstacle = "it has not committed";
+    } else if (members.getFirst().plan().retention() == null) {
+      obstacle = "it was submitted without --retain";
+    } else {
+      return readReverseStatus(Retention.getReverseId(members.getFirst().changeId()));
+    }
+    throw new SqlException(
+        SqlState.NOT_IN_PREREQUISITE_STATE, "cannot revert with change " + changeId + ": " + obstacle, null);
   }
 
   /** Applies a control command and returns the resulting status. */

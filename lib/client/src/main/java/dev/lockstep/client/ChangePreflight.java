@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.client.ChangePreview.NodeDisk;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.SqlState;
@@ -114,7 +115,9 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
   private ChangePreview previewOnShards(
       Table table, ChangeRequest request, Topology topology, List<Integer> shardIds)
       throws InterruptedException {
-    ChangePlan plan = planChange(table, request, shardIds);
+    // The reverse of a retained change depends on the strategy, which is therefore final.
+    boolean requiresCopy = request.waitsOnInvalidRow() && Retention.findSetting(request.settings()).isPresent();
+    ChangePlan plan = planChange(table, request, requiresCopy ? Strategy.COPY : request.options().strategy(), shardIds);
     try {
       return estimateChange(table, plan, topology, shardIds, request.relocation());
     } catch (SqlException refusal) {
@@ -124,9 +127,10 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
           || !refusal.getSqlState().equals(SqlState.FEATURE_NOT_SUPPORTED)) {
         throw refusal;
       }
+      ChangePlan copyPlan = plan.retention() == null ? plan : planChange(table, request, Strategy.COPY, shardIds);
       return estimateChange(
           table,
-          plan.withStrategy(Strategy.COPY, String.valueOf(refusal.getMessage())),
+          copyPlan.withStrategy(Strategy.COPY, String.valueOf(refusal.getMessage())),
           topology,
           shardIds,
           request.relocation());
@@ -200,7 +204,7 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
                 new MovePreflight.Result(plan, estimates),
                 totalRates,
                 sumDiskByNode(topology, estimates, freeBytes),
-                relocation);
+                limitRelocation(plan, relocation));
     return new ChangePreview(
         table,
         moved.plan(),
@@ -210,8 +214,19 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
         writeRates);
   }
 
+  /** A partition that moves leaves the objects that its revert needs on its source. */
+  private static Relocation limitRelocation(ChangePlan plan, Relocation requested) {
+    if (!plan.retainsTables()) {
+      return requested;
+    } else if (requested == Relocation.ALWAYS) {
+      throw SqlException.createUnsupported(
+          "a change that retains its old tables cannot move partitions", "Use --relocate auto or never.");
+    }
+    return Relocation.NEVER;
+  }
+
   /** The candidates are spread over the shard ids, because adjacent shards share their nodes. */
-  private ChangePlan planChange(Table table, ChangeRequest request, List<Integer> shardIds) {
+  private ChangePlan planChange(Table table, ChangeRequest request, Strategy strategy, List<Integer> shardIds) {
     String lastFailure = "the cluster is not initialized";
     int stride = Math.ceilDiv(shardIds.size(), MAX_PLANNING_SHARD_COUNT);
     for (int index = 0; index < shardIds.size(); index += stride) {
@@ -222,8 +237,7 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
               table.tableId(),
               table.schemaVersion(),
               request.statements(),
-              request.settings(),
-              request.options().strategy(),
+              request.settings(), strategy,
               table.findSubpartitionKey());
       try {
         return switch (shards.call(shardId, ShardMethods.PLAN_CHANGE, planRequest, PLAN_TIMEOUT)) {

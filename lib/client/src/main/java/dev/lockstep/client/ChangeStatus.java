@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param submittedAt an ISO 8601 instant, as is {@code decidedAt}
  * @param progress null unless the change is running and a coordinator answered
  * @param blocked the shards that cannot apply the decision; empty unless they were asked
+ * @param retention null unless the change is retained or reverts a retained one
  */
 public record ChangeStatus(
     @Nullable String id,
@@ -46,7 +48,8 @@ public record ChangeStatus(
     List<TimelineEvent> events,
     @OptionalField List<BlockedOperation> blocked,
     @OptionalField List<MoveSummary> moves,
-    @OptionalField List<String> tables) {
+    @OptionalField List<String> tables,
+ @OptionalField @Nullable RetentionStatus retention) {
 
   /** Returns the status UNKNOWN; {@code changeId} is null if the newest change was requested. */
   public static ChangeStatus ofUnknown(
@@ -66,10 +69,7 @@ public record ChangeStatus(
         null,
         null,
         null,
-        List.of(),
-        List.of(),
-        List.of(),
-        List.of());
+        List.of(), List.of(), List.of(), List.of(), null);
   }
 
   /** {@code members} are the changes of one group, in its order. */
@@ -98,11 +98,13 @@ public record ChangeStatus(
         progress,
         change.events(),
         List.of(),
-        members.stream().flatMap(member -> MoveSummary.listMoves(member.plan()).stream()).toList(),
-        tables);
+        members.stream().flatMap(member -> MoveSummary.listMoves(member.plan()).stream()).toList(), tables, RetentionStatus.describeGroup(members));
   }
 
   List<String> listMemberIds() {
+    if (retention != null && retention.reverseId().equals(id)) {
+      return ChangeGroup.createChangeIds(retention.retainedId(), tables.size()).stream().map(Retention::getReverseId).toList();
+    }
     return id == null ? List.of() : ChangeGroup.createChangeIds(id, tables.size());
   }
 
@@ -128,8 +130,7 @@ public record ChangeStatus(
         progress,
         events,
         newBlocked,
-        moves,
-        tables);
+        moves, tables, retention);
   }
 
   public boolean isPercentKnown() {

@@ -1,5 +1,7 @@
 package dev.lockstep.cli.change;
 
+import java.util.HashMap;
+import dev.lockstep.core.model.Retention;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -103,6 +105,13 @@ public final class AlterCommand extends SubmitCommand {
           "States that no client uses the adopted table directly, so more changes run in place.")
   boolean gatewayClientsOnly;
 
+  @Option(
+      names = "--retain",
+      paramLabel = "D",
+      converter = DurationConverter.class,
+      description = "Keeps the old schema for this long after the commit, for `lockstep revert`.")
+  @Nullable Duration retention;
+
   @Option(names = "--dry-run", description = "Validates and estimates the change; runs nothing.")
   boolean dryRun;
 
@@ -168,10 +177,17 @@ public final class AlterCommand extends SubmitCommand {
         omitTimeoutSettings(
             StatementSplitter.splitStatements(
                 script.file == null ? script.sql : readScript(script.file)));
+    Map<String, String> settings = new HashMap<>();
+    if (gatewayClientsOnly) {
+      settings.put(ChangePlan.GATEWAY_CLIENTS_ONLY, "on");
+    }
+    if (retention != null) {
+      settings.put(Retention.SETTING, retention.toMillis() + " ms");
+    }
     return new ChangeRequest(
         changeId,
         omitTransactionBlocks(statements),
-        gatewayClientsOnly ? Map.of(ChangePlan.GATEWAY_CLIENTS_ONLY, "on") : Map.of(),
+        settings,
         createOptions(strategy),
         relocation,
         invalidRowPolicy == InvalidRowPolicy.WAIT);

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.table;
 
+import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
@@ -18,6 +20,9 @@ public final class TableInspector {
     }
   }
 
+  private static final String IS_RETAINING =
+      "phase IN ('COPYING', 'PREPARED') AND record -> 'intent' -> 'plan' ->> 'reversal' IS NOT NULL";
+
   private static final String QUERY_LEFTOVERS =
       """
       SELECT 'namespace ' || nspname FROM pg_namespace WHERE starts_with(nspname, ?)
@@ -26,8 +31,18 @@ public final class TableInspector {
       UNION SELECT 'index ' || relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid
         WHERE relname ~ ? AND indrelid IN (SELECT relid FROM pg_partition_tree(to_regclass(?)))
       UNION SELECT 'the marker of change ' || change_id FROM lockstep.change_state
-        WHERE marked AND (record -> 'intent' ->> 'tableId')::bigint = ?
-      """;
+        WHERE marked AND (record -> 'intent' ->> 'tableId')::bigint = ? AND NOT (%s)
+      """
+          .formatted(IS_RETAINING);
+
+  /** Matches the objects of a running reverse change, which can have the version of either change. */
+  private static final String QUERY_RETAINED_PATTERN =
+      """
+      SELECT format('_t%%s_[a-z](%%s|%%s)(_|$)', intent ->> 'tableId', intent ->> 'sourceVersion', intent ->> 'targetVersion')
+      FROM lockstep.change_state, json_extract_path(record, 'intent') intent
+      WHERE marked AND (intent ->> 'tableId')::bigint = ? AND %s
+      """
+          .formatted(IS_RETAINING);
 
   private static final Duration CLEANUP_POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -53,10 +68,12 @@ public final class TableInspector {
         row -> new Contents(row.getLong(1), row.getLong(2)));
   }
 
-  /** Describes the objects and markers that changes of the table have not removed. */
+  /** Describes the objects and markers that changes of the table have not removed, except for those that a running reverse change retains. */
   public static List<String> findOrphanedObjects(
       Connection connection, long tableId, TableDdl table) throws SQLException {
-    return Jdbc.queryList(
+    Predicate<String> isRetained =
+        Jdbc.queryOptional(connection, QUERY_RETAINED_PATTERN, row -> Pattern.compile(row.getString(1)).asPredicate(), tableId).orElse(_ -> false);
+    List<String> objects = Jdbc.queryList(
         connection,
         QUERY_LEFTOVERS,
         row -> row.getString(1),
@@ -64,8 +81,8 @@ public final class TableInspector {
         TableLayout.TEMPORARY_NAME_PATTERN,
         table.getTable(),
         TableLayout.TEMPORARY_NAME_PATTERN,
-        table.getTable(),
-        tableId);
+        table.getTable(), tableId);
+    return objects.stream().filter(isRetained.negate()).toList();
   }
 
   /**

@@ -14,9 +14,9 @@ import java.sql.SQLException;
 import java.util.List;
 
 /** An empty copy of a table, in a transaction that {@link #close} rolls back. */
-record ScratchTable(Connection connection, TableLayout layout) implements AutoCloseable {
+public record ScratchTable(Connection connection, TableLayout layout) implements AutoCloseable {
   /** Copies the parent and the partitions {@code partitionNames}. */
-  static ScratchTable createTable(
+  public static ScratchTable createTable(
       Connection connection, TableLayout liveLayout, List<String> partitionNames)
       throws SQLException {
     TableLayout layout = liveLayout.withScratchNamespace();
@@ -33,7 +33,7 @@ record ScratchTable(Connection connection, TableLayout layout) implements AutoCl
     return new ScratchTable(connection, layout);
   }
 
-  ShadowDdl.Result applyPlan(ChangePlan plan) throws SQLException {
+  public ShadowDdl.Result applyPlan(ChangePlan plan) throws SQLException {
     return ShadowDdl.applyStatements(
         connection,
         layout,

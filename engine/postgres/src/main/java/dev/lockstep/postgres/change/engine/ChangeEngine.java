@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.engine;
 
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
@@ -87,7 +88,9 @@ public final class ChangeEngine {
       TableLayout layout, List<String> statements, Map<String, String> settings, Strategy strategy)
       throws SQLException {
     ChangePlan copyPlan = new ChangePlanner(environment).planChange(layout, statements, settings);
-    return StrategySelector.selectStrategy(environment, layout, copyPlan, strategy);
+    ChangePlan plan = StrategySelector.selectStrategy(environment, layout, copyPlan, strategy);
+    Optional<String> retention = Retention.findSetting(settings);
+    return retention.isEmpty() ? plan : RetentionPlanner.planRetention(environment, layout, plan, strategy, retention.get());
   }
 
   /**

@@ -122,6 +122,11 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan, @Nullable OutgoingPar
                         || kind == DdlStatement.Kind.TRIGGER_DDL);
   }
 
+  /** Like {@link #checkPartitions}, for statements that are valid only after another change. */
+  void checkLockCapacity(Connection connection) throws SQLException {
+    checkLockCapacity(connection, readHierarchy(connection).getPartitions().size());
+  }
+
   /** The swap locks each partition, and about two of its objects for each statement. */
   private void checkLockCapacity(Connection connection, int partitionCount) throws SQLException {
     long lockCount = partitionCount * (1 + 2L * plan.statements().size());

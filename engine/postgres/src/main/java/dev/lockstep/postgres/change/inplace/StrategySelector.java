@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.inplace;
 
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.ConnectionSource;
@@ -58,6 +59,12 @@ public final class StrategySelector {
     if (plan.strategy() == Strategy.IN_PLACE) {
       try (Connection connection = openTransaction(source, layout, plan)) {
         new InPlacePlanner(layout.withScratchNamespace(), plan).checkPartitions(connection);
+      }
+    }
+    Retention retention = plan.retention();
+    if (retention != null && !plan.retainsTables()) {
+      try (Connection connection = openTransaction(source, layout, plan)) {
+        new InPlacePlanner(layout.withScratchNamespace(), retention.reversePlan()).checkLockCapacity(connection);
       }
     }
   }
