@@ -1,6 +1,5 @@
 package dev.lockstep.cli;
 
-import dev.lockstep.cli.change.RevertCommand;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.cli.adoption.AdoptCommand;
@@ -16,6 +15,7 @@ import dev.lockstep.cli.change.ControlCommand;
 import dev.lockstep.cli.change.HistoryCommand;
 import dev.lockstep.cli.change.MoveCommand;
 import dev.lockstep.cli.change.RebalanceCommand;
+import dev.lockstep.cli.change.RevertCommand;
 import dev.lockstep.cli.change.StatusCommand;
 import dev.lockstep.cli.change.WaitCommand;
 import dev.lockstep.cli.cluster.ClusterCommand;
@@ -51,7 +51,7 @@ public final class Main {
           BenchCommand.class,
           ChaosCommand.class,
           AlterCommand.class,
- RevertCommand.class,
+          RevertCommand.class,
           MoveCommand.class,
           RebalanceCommand.class,
           StatusCommand.class,

@@ -47,7 +47,9 @@ final class ChangePlanner {
     if (change.phase() == ChangePhase.VOTING) {
       return isYesVote(active, report) ? null : new Step.Prepare(epoch, change.changeId());
     }
-    return phase == ShardPhase.IDLE ? new Step.Begin(epoch, change.changeId()) : null;
+    return phase == ShardPhase.IDLE && change.plan().reversal() == null
+        ? new Step.Begin(epoch, change.changeId())
+        : null;
   }
 
   static Transition planTransition(
@@ -86,6 +88,7 @@ final class ChangePlanner {
 
   private static Transition planVote(ActiveChange active, ChangeObservations observations) {
     ChangeControls controls = active.change().controls();
+    boolean isReverse = active.change().plan().reversal() != null;
     if (!observations.unreachableShardIds().isEmpty()) {
       return new Transition.Wait(
           "a reachable primary", List.copyOf(observations.unreachableShardIds()));
@@ -96,7 +99,8 @@ final class ChangePlanner {
     List<Integer> copying = findShardsNotIn(ShardPhase.READY, active, observations);
     if (!copying.isEmpty()) {
       boolean isCopy = active.change().plan().strategy() == Strategy.COPY;
-      return new Transition.Wait(isCopy ? "the copy and index builds" : "the preparation", copying);
+      String copyWork = isReverse ? "the replay of later writes" : "the copy and index builds";
+      return new Transition.Wait(isCopy ? copyWork : "the preparation", copying);
     }
     List<Integer> outdated =
         observations.reports().stream()
@@ -107,7 +111,8 @@ final class ChangePlanner {
       return new Transition.Wait("the start of further moves", outdated);
     }
     if (controls.postponed()) {
-      return new Transition.Wait("the cutover command", List.of());
+      return new Transition.Wait(
+          isReverse ? "the revert command or the expiry" : "the cutover command", List.of());
     }
     // This wait can last an hour, so it must precede the vote and its timeout.
     List<Integer> draining =

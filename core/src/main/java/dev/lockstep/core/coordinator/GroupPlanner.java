@@ -60,16 +60,17 @@ final class GroupPlanner {
     ShardReport slowest =
         reports.stream().min(Comparator.comparing(ShardReport::phase)).orElseThrow();
     return new ShardReport(
-        slowest.shardId(),
-        reports.getFirst().changeId(),
-        slowest.phase(),
-        findText(reports, ShardReport::failure),
-        findText(reports, ShardReport::waitingFor),
-        reports.stream().flatMap(report -> report.partitions().stream()).toList(),
-        reports.stream().anyMatch(ShardReport::requiresDrain),
-        slowest.voteAttempt(),
-        reports.stream().flatMap(report -> report.invalidRows().stream()).toList(),
-        findText(reports, ShardReport::isolationProblem));
+            slowest.shardId(),
+            reports.getFirst().changeId(),
+            slowest.phase(),
+            findText(reports, ShardReport::failure),
+            findText(reports, ShardReport::waitingFor),
+            reports.stream().flatMap(report -> report.partitions().stream()).toList(),
+            reports.stream().anyMatch(ShardReport::requiresDrain),
+            slowest.voteAttempt(),
+            reports.stream().flatMap(report -> report.invalidRows().stream()).toList(),
+            findText(reports, ShardReport::isolationProblem))
+        .withRetainedBytes(reports.stream().mapToLong(ShardReport::retainedBytes).sum());
   }
 
   private static @Nullable String findText(

@@ -88,7 +88,8 @@ final class ProgressTracker {
             .flatMap(report -> report.invalidRows().stream())
             .limit(InvalidRow.MAX_LISTED_COUNT)
             .toList(),
-        classifyCondition(reports, unfinished.isEmpty()));
+        classifyCondition(reports, unfinished.isEmpty()),
+        reports.stream().mapToLong(ShardReport::retainedBytes).sum());
   }
 
   private ShardProgressTracker getTracker(ShardReport report) {

@@ -41,6 +41,10 @@ final class ChangeHandler {
           RejectionCode.INVALID_ARGUMENT,
           "a change id must have 1 to 128 characters and no control characters");
     }
+    Rejected reserved = new RetentionHandler(state).checkUnreserved(command.changeId());
+    if (reserved != null) {
+      return reserved;
+    }
     return switch (command) {
       case ChangeCommand.Submit submit -> new SubmissionHandler(state).submitChange(submit);
       case ChangeCommand.SubmitGroup group -> new SubmissionHandler(state).submitGroup(group);

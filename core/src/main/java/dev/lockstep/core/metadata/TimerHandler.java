@@ -13,8 +13,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the quorum clock, the shard timeout and the vote timeout. Runs on the state machine's
- * thread.
+ * Owns the quorum clock, the shard timeout, the vote timeout and the expiry of retentions. Runs on
+ * the state machine's thread.
  */
 final class TimerHandler {
   /** Every shard is unreachable to a new coordinator until its first reply. */
@@ -68,7 +68,9 @@ final class TimerHandler {
               Objects.requireNonNull(state.changes.get(changeId)), tick.timestampMillis());
       // The deadline of an earlier member can have modified its whole group.
       ActiveChange active = Objects.requireNonNull(state.activeChanges.get(changeId));
-      if (active.change().decision() == null) {
+      if (active.change().decision() == null && active.change().plan().reversal() != null) {
+        expireReverseDeadlines(active, tick);
+      } else if (active.change().decision() == null) {
         expireDeadlines(active, tick, interruptedChangeIds == null);
       }
     }
@@ -119,17 +121,37 @@ final class TimerHandler {
           "no vote succeeded within %d ms of the quorum's return"
               .formatted(ProtocolTimeouts.INTERRUPTED_VOTE_TIMEOUT_MILLIS),
           tick);
-    } else if (active.change().phase() == ChangePhase.VOTING) {
-      long startMillis =
-          Math.min(
-              active.voteOpenedAtMillis(),
-              state.quorumClockMillis + ProtocolTimeouts.TICK_INTERVAL_MILLIS);
-      if (state.quorumClockMillis - startMillis >= ProtocolTimeouts.VOTE_TIMEOUT_MILLIS) {
-        endVote(active, tick, isVersion2);
-      } else {
-        state.putActiveChange(active.withVote(startMillis, active.voteAttempt()));
-      }
+    } else if (active.change().phase() == ChangePhase.VOTING && advanceVoteTimer(active)) {
+      endVote(active, tick, isVersion2);
     }
+  }
+
+  /** The abort of a reverse change destroys the old values, so no outage causes one. */
+  private void expireReverseDeadlines(ActiveChange active, TimerCommand.Tick tick) {
+    Change change = active.change();
+    if (change.phase() == ChangePhase.VOTING) {
+      if (advanceVoteTimer(active)) {
+        String cause =
+            "a shard did not vote within " + ProtocolTimeouts.VOTE_TIMEOUT_MILLIS + " ms";
+        VoteAttempts.closeAttempt(state, active, cause, tick.timestampMillis());
+      }
+    } else if (tick.timestampMillis() - change.getExpiryMillis()
+        >= (change.controls().postponed() ? 0 : ProtocolTimeouts.REVERT_GRACE_MILLIS)) {
+      abortChange(active, "the retention expired", tick);
+    }
+  }
+
+  /** Returns whether the open vote has timed out. */
+  private boolean advanceVoteTimer(ActiveChange active) {
+    long startMillis =
+        Math.min(
+            active.voteOpenedAtMillis(),
+            state.quorumClockMillis + ProtocolTimeouts.TICK_INTERVAL_MILLIS);
+    if (state.quorumClockMillis - startMillis >= ProtocolTimeouts.VOTE_TIMEOUT_MILLIS) {
+      return true;
+    }
+    state.putActiveChange(active.withVote(startMillis, active.voteAttempt()));
+    return false;
   }
 
   /** A vote that only slow shards have missed is closed, which keeps their copies for another. */

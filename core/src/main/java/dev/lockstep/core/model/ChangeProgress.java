@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param unknownShardIds the shards without a current report, which make percentages lower bounds
  * @param invalidRows the first rows whose correction the change awaits
  * @param condition null from a coordinator of an earlier release
+ * @param retainedBytes the sum of {@link ShardReport#retainedBytes}
  */
 public record ChangeProgress(
     String changeId,
@@ -33,7 +34,8 @@ public record ChangeProgress(
     @OptionalField double workPercent,
     @OptionalField List<Integer> unknownShardIds,
     @OptionalField List<InvalidRow> invalidRows,
-    @OptionalField @Nullable Condition condition) {
+    @OptionalField @Nullable Condition condition,
+    @OptionalField long retainedBytes) {
   /** Whether a change advances by itself, and if not, why. The first that applies is reported. */
   public enum Condition {
     PAUSED,

@@ -41,5 +41,8 @@ public final class ProtocolTimeouts {
   /** How much of a gap between two ticks counts as an election, not as a lost quorum. */
   public static final long MAX_TICK_MILLIS = 5_000;
 
+  /** How long a requested revert may outlast its retention. */
+  public static final long REVERT_GRACE_MILLIS = 600_000;
+
   private ProtocolTimeouts() {}
 }

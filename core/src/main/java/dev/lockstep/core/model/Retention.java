@@ -1,10 +1,10 @@
 package dev.lockstep.core.model;
 
-import java.util.Map;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Keeps the schema before a change revertible. The COMMIT of that change also records a postponed

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isolationProblem why the shard can only pace its bulk work, and not isolate it
  * @param moveRevision the {@link ChangePlan#moveRevision} that the shard has adopted
  * @param load null unless the change is scheduled and the shard has measured it
+ * @param retainedBytes the disk space that the end of a reverse change would free on each replica
  */
 public record ShardReport(
     int shardId,
@@ -29,7 +30,8 @@ public record ShardReport(
     @OptionalField List<InvalidRow> invalidRows,
     @OptionalField @Nullable String isolationProblem,
     @OptionalField int moveRevision,
-    @OptionalField @Nullable BuildLoad load) {
+    @OptionalField @Nullable BuildLoad load,
+    @OptionalField long retainedBytes) {
   /** Creates a report for a change whose moves are fixed. */
   public ShardReport(
       int shardId,
@@ -54,7 +56,8 @@ public record ShardReport(
         invalidRows,
         isolationProblem,
         0,
-        null);
+        null,
+        0);
   }
 
   /** Creates a report without invalid rows. */
@@ -110,6 +113,24 @@ public record ShardReport(
         invalidRows,
         isolationProblem,
         adoptedRevision,
-        newLoad);
+        newLoad,
+        retainedBytes);
+  }
+
+  public ShardReport withRetainedBytes(long bytes) {
+    return new ShardReport(
+        shardId,
+        changeId,
+        phase,
+        failure,
+        waitingFor,
+        partitions,
+        requiresDrain,
+        voteAttempt,
+        invalidRows,
+        isolationProblem,
+        moveRevision,
+        load,
+        bytes);
   }
 }

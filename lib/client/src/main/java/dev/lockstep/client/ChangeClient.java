@@ -1,6 +1,5 @@
 package dev.lockstep.client;
 
-import dev.lockstep.core.model.Retention;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.SqlState;
@@ -18,6 +17,7 @@ import dev.lockstep.core.model.LatencyBudget;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
@@ -76,9 +76,11 @@ public final class ChangeClient {
           "a change cannot modify several tables while a node runs an earlier release",
           "Upgrade every node first, or submit one change per table.");
     }
-    if (Retention.findSetting(request.settings()).isPresent() && preflight.shards().hasOutdatedNode(NodeHealth::supportsRetention)) {
+    if (Retention.findSetting(request.settings()).isPresent()
+        && preflight.shards().hasOutdatedNode(NodeHealth::supportsRetention)) {
       throw SqlException.createUnsupported(
-          "a change cannot be retained while a node runs an earlier release", "Upgrade every node first.");
+          "a change cannot be retained while a node runs an earlier release",
+          "Upgrade every node first.");
     }
     List<ChangePreview> previews = preflight.previewMembers(members, request);
     checkDistinctIndexNames(previews);
@@ -354,7 +356,9 @@ public final class ChangeClient {
       return readReverseStatus(Retention.getReverseId(members.getFirst().changeId()));
     }
     throw new SqlException(
-        SqlState.NOT_IN_PREREQUISITE_STATE, "cannot revert with change " + changeId + ": " + obstacle, null);
+        SqlState.NOT_IN_PREREQUISITE_STATE,
+        "cannot revert with change " + changeId + ": " + obstacle,
+        null);
   }
 
   /** Applies a control command and returns the resulting status. */

@@ -1,6 +1,5 @@
 package dev.lockstep.client;
 
-import dev.lockstep.core.model.Retention;
 import dev.lockstep.client.ChangePreview.NodeDisk;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.SqlState;
@@ -8,6 +7,7 @@ import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Relocation;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
@@ -116,8 +116,11 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
       Table table, ChangeRequest request, Topology topology, List<Integer> shardIds)
       throws InterruptedException {
     // The reverse of a retained change depends on the strategy, which is therefore final.
-    boolean requiresCopy = request.waitsOnInvalidRow() && Retention.findSetting(request.settings()).isPresent();
-    ChangePlan plan = planChange(table, request, requiresCopy ? Strategy.COPY : request.options().strategy(), shardIds);
+    boolean requiresCopy =
+        request.waitsOnInvalidRow() && Retention.findSetting(request.settings()).isPresent();
+    ChangePlan plan =
+        planChange(
+            table, request, requiresCopy ? Strategy.COPY : request.options().strategy(), shardIds);
     try {
       return estimateChange(table, plan, topology, shardIds, request.relocation());
     } catch (SqlException refusal) {
@@ -127,7 +130,8 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
           || !refusal.getSqlState().equals(SqlState.FEATURE_NOT_SUPPORTED)) {
         throw refusal;
       }
-      ChangePlan copyPlan = plan.retention() == null ? plan : planChange(table, request, Strategy.COPY, shardIds);
+      ChangePlan copyPlan =
+          plan.retention() == null ? plan : planChange(table, request, Strategy.COPY, shardIds);
       return estimateChange(
           table,
           copyPlan.withStrategy(Strategy.COPY, String.valueOf(refusal.getMessage())),
@@ -220,13 +224,15 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
       return requested;
     } else if (requested == Relocation.ALWAYS) {
       throw SqlException.createUnsupported(
-          "a change that retains its old tables cannot move partitions", "Use --relocate auto or never.");
+          "a change that retains its old tables cannot move partitions",
+          "Use --relocate auto or never.");
     }
     return Relocation.NEVER;
   }
 
   /** The candidates are spread over the shard ids, because adjacent shards share their nodes. */
-  private ChangePlan planChange(Table table, ChangeRequest request, Strategy strategy, List<Integer> shardIds) {
+  private ChangePlan planChange(
+      Table table, ChangeRequest request, Strategy strategy, List<Integer> shardIds) {
     String lastFailure = "the cluster is not initialized";
     int stride = Math.ceilDiv(shardIds.size(), MAX_PLANNING_SHARD_COUNT);
     for (int index = 0; index < shardIds.size(); index += stride) {
@@ -237,7 +243,8 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
               table.tableId(),
               table.schemaVersion(),
               request.statements(),
-              request.settings(), strategy,
+              request.settings(),
+              strategy,
               table.findSubpartitionKey());
       try {
         return switch (shards.call(shardId, ShardMethods.PLAN_CHANGE, planRequest, PLAN_TIMEOUT)) {

@@ -1,6 +1,5 @@
 package dev.lockstep.client;
 
-import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
@@ -10,6 +9,7 @@ import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TimelineEvent;
 import dev.lockstep.core.participant.BlockedOperation;
@@ -49,7 +49,7 @@ public record ChangeStatus(
     @OptionalField List<BlockedOperation> blocked,
     @OptionalField List<MoveSummary> moves,
     @OptionalField List<String> tables,
- @OptionalField @Nullable RetentionStatus retention) {
+    @OptionalField @Nullable RetentionStatus retention) {
 
   /** Returns the status UNKNOWN; {@code changeId} is null if the newest change was requested. */
   public static ChangeStatus ofUnknown(
@@ -69,7 +69,11 @@ public record ChangeStatus(
         null,
         null,
         null,
-        List.of(), List.of(), List.of(), List.of(), null);
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        null);
   }
 
   /** {@code members} are the changes of one group, in its order. */
@@ -98,12 +102,16 @@ public record ChangeStatus(
         progress,
         change.events(),
         List.of(),
-        members.stream().flatMap(member -> MoveSummary.listMoves(member.plan()).stream()).toList(), tables, RetentionStatus.describeGroup(members));
+        members.stream().flatMap(member -> MoveSummary.listMoves(member.plan()).stream()).toList(),
+        tables,
+        RetentionStatus.describeGroup(members));
   }
 
   List<String> listMemberIds() {
     if (retention != null && retention.reverseId().equals(id)) {
-      return ChangeGroup.createChangeIds(retention.retainedId(), tables.size()).stream().map(Retention::getReverseId).toList();
+      return ChangeGroup.createChangeIds(retention.retainedId(), tables.size()).stream()
+          .map(Retention::getReverseId)
+          .toList();
     }
     return id == null ? List.of() : ChangeGroup.createChangeIds(id, tables.size());
   }
@@ -130,7 +138,9 @@ public record ChangeStatus(
         progress,
         events,
         newBlocked,
-        moves, tables, retention);
+        moves,
+        tables,
+        retention);
   }
 
   public boolean isPercentKnown() {

@@ -35,7 +35,12 @@ public record RetentionStatus(
     if (retention != null && !first.hasOutcome(Outcome.ABORT)) {
       String changeId = first.changeId();
       return new RetentionStatus(
-          changeId, Retention.getReverseId(changeId), retention.durationMillis(), null, null, columns);
+          changeId,
+          Retention.getReverseId(changeId),
+          retention.durationMillis(),
+          null,
+          null,
+          columns);
     } else if (reversal == null) {
       return null;
     }

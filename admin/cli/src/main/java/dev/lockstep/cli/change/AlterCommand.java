@@ -1,10 +1,9 @@
 package dev.lockstep.cli.change;
 
-import java.util.HashMap;
-import dev.lockstep.core.model.Retention;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.cli.option.DurationConverter;
 import dev.lockstep.cli.option.ExitCodes;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangePreview;
@@ -13,6 +12,7 @@ import dev.lockstep.client.DryRunClient;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.core.model.Relocation;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.Statement;
@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

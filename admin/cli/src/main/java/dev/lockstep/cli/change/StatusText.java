@@ -1,6 +1,7 @@
 package dev.lockstep.cli.change;
 
 import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.client.RetentionStatus;
 import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeProgress;
@@ -44,6 +45,7 @@ final class StatusText {
       printField("progress", formatProgress(status));
       printField("controls", formatControls(Objects.requireNonNull(status.controls())));
     }
+    printRetention(status);
     if (status.progress() != null) {
       printShards(status.progress());
       printInvalidRows(status.progress().invalidRows());
@@ -53,6 +55,36 @@ final class StatusText {
       printField(
           "event",
           "%s epoch %d %s %s".formatted(time, event.epoch(), event.kind(), event.detail()));
+    }
+  }
+
+  private static void printRetention(ChangeStatus status) {
+    RetentionStatus retention = status.retention();
+    if (retention == null) {
+      return;
+    } else if (retention.retainedId().equals(status.id())) {
+      printField(
+          "retention",
+          formatSeconds(retention.durationMillis() / 1_000)
+              + " from the commit, under change "
+              + retention.reverseId());
+      return;
+    }
+    printField("reverts", retention.retainedId());
+    retention.discardedColumns().forEach(column -> printField("discards", "column " + column));
+    Long remainingSeconds = retention.remainingSeconds();
+    if (remainingSeconds != null) {
+      printField(
+          "expires", "in " + formatSeconds(remainingSeconds) + ", at " + retention.expiresAt());
+    }
+    ChangeProgress progress = status.progress();
+    if (progress != null && progress.unknownShardIds().isEmpty()) {
+      printField(
+          "retained",
+          String.format(
+              Locale.ROOT,
+              "%,.1f MiB, and as much on each standby",
+              progress.retainedBytes() / 1048576.0));
     }
   }
 

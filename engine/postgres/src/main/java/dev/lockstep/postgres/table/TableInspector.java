@@ -1,7 +1,5 @@
 package dev.lockstep.postgres.table;
 
-import java.util.regex.Pattern;
-import java.util.function.Predicate;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
@@ -10,6 +8,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Reads what a shard's PostgreSQL holds of a partitioned table, ignoring the agent's records. */
 public final class TableInspector {
@@ -21,7 +21,8 @@ public final class TableInspector {
   }
 
   private static final String IS_RETAINING =
-      "phase IN ('COPYING', 'PREPARED') AND record -> 'intent' -> 'plan' ->> 'reversal' IS NOT NULL";
+      "phase IN ('COPYING', 'PREPARED') AND record -> 'intent' -> 'plan' ->> 'reversal' IS NOT"
+          + " NULL";
 
   private static final String QUERY_LEFTOVERS =
       """
@@ -35,7 +36,9 @@ public final class TableInspector {
       """
           .formatted(IS_RETAINING);
 
-  /** Matches the objects of a running reverse change, which can have the version of either change. */
+  /**
+   * Matches the objects of a running reverse change, which can have the version of either change.
+   */
   private static final String QUERY_RETAINED_PATTERN =
       """
       SELECT format('_t%%s_[a-z](%%s|%%s)(_|$)', intent ->> 'tableId', intent ->> 'sourceVersion', intent ->> 'targetVersion')
@@ -68,20 +71,30 @@ public final class TableInspector {
         row -> new Contents(row.getLong(1), row.getLong(2)));
   }
 
-  /** Describes the objects and markers that changes of the table have not removed, except for those that a running reverse change retains. */
+  /**
+   * Describes the objects and markers that changes of the table have not removed, except for those
+   * that a running reverse change retains.
+   */
   public static List<String> findOrphanedObjects(
       Connection connection, long tableId, TableDdl table) throws SQLException {
     Predicate<String> isRetained =
-        Jdbc.queryOptional(connection, QUERY_RETAINED_PATTERN, row -> Pattern.compile(row.getString(1)).asPredicate(), tableId).orElse(_ -> false);
-    List<String> objects = Jdbc.queryList(
-        connection,
-        QUERY_LEFTOVERS,
-        row -> row.getString(1),
-        Namespaces.getLive(tableId) + "_",
-        TableLayout.TEMPORARY_NAME_PATTERN,
-        table.getTable(),
-        TableLayout.TEMPORARY_NAME_PATTERN,
-        table.getTable(), tableId);
+        Jdbc.queryOptional(
+                connection,
+                QUERY_RETAINED_PATTERN,
+                row -> Pattern.compile(row.getString(1)).asPredicate(),
+                tableId)
+            .orElse(_ -> false);
+    List<String> objects =
+        Jdbc.queryList(
+            connection,
+            QUERY_LEFTOVERS,
+            row -> row.getString(1),
+            Namespaces.getLive(tableId) + "_",
+            TableLayout.TEMPORARY_NAME_PATTERN,
+            table.getTable(),
+            TableLayout.TEMPORARY_NAME_PATTERN,
+            table.getTable(),
+            tableId);
     return objects.stream().filter(isRetained.negate()).toList();
   }
 

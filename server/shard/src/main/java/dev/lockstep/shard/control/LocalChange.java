@@ -282,7 +282,8 @@ final class LocalChange {
         progress.listInvalidRows(),
         engine.findIsolationProblem().orElse(null),
         getMoveRevision(current.record()),
-        loadMonitor.getLoad());
+        loadMonitor.getLoad(),
+        execution.getRetainedBytes());
   }
 
   private static PartitionProgress describePartition(Partition partition, BuildProgress progress) {

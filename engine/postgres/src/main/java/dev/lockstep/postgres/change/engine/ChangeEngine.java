@@ -1,11 +1,11 @@
 package dev.lockstep.postgres.change.engine;
 
-import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.ObjectDifference;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.change.ChangeConnections;
@@ -90,7 +90,9 @@ public final class ChangeEngine {
     ChangePlan copyPlan = new ChangePlanner(environment).planChange(layout, statements, settings);
     ChangePlan plan = StrategySelector.selectStrategy(environment, layout, copyPlan, strategy);
     Optional<String> retention = Retention.findSetting(settings);
-    return retention.isEmpty() ? plan : RetentionPlanner.planRetention(environment, layout, plan, strategy, retention.get());
+    return retention.isEmpty()
+        ? plan
+        : RetentionPlanner.planRetention(environment, layout, plan, strategy, retention.get());
   }
 
   /**

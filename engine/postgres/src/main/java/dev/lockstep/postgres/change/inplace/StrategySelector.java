@@ -1,7 +1,7 @@
 package dev.lockstep.postgres.change.inplace;
 
-import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
@@ -64,7 +64,8 @@ public final class StrategySelector {
     Retention retention = plan.retention();
     if (retention != null && !plan.retainsTables()) {
       try (Connection connection = openTransaction(source, layout, plan)) {
-        new InPlacePlanner(layout.withScratchNamespace(), retention.reversePlan()).checkLockCapacity(connection);
+        new InPlacePlanner(layout.withScratchNamespace(), retention.reversePlan())
+            .checkLockCapacity(connection);
       }
     }
   }

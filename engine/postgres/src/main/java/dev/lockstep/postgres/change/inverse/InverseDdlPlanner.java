@@ -129,7 +129,8 @@ public final class InverseDdlPlanner {
       statements.add("DROP INDEX " + indexes);
     }
     List<String> actions = new ArrayList<>();
-    streamAdded(Kind.CONSTRAINT).forEach(added -> actions.add("DROP CONSTRAINT " + added.quoteName()));
+    streamAdded(Kind.CONSTRAINT)
+        .forEach(added -> actions.add("DROP CONSTRAINT " + added.quoteName()));
     // A generated column can use an earlier new column.
     streamAdded(Kind.COLUMN)
         .toList()
@@ -158,7 +159,8 @@ public final class InverseDdlPlanner {
   }
 
   private Stream<TableObject> streamAdded(Kind kind) {
-    return after.stream().filter(object -> object.kind() == kind && object.findIn(before).isEmpty());
+    return after.stream()
+        .filter(object -> object.kind() == kind && object.findIn(before).isEmpty());
   }
 
   /** SET NOT NULL would need a scan, and the object of a default could be dropped meanwhile. */
