@@ -29,6 +29,8 @@ public final class MetadataStateMachine {
       case HandoffCommand handoff -> new MoveHandler(state).apply(handoff);
       case LeaseCommand lease -> leaseHandler.apply(lease);
       case MembershipCommand membership -> new MembershipHandler(state).apply(membership);
+      case NotificationCommand.AcknowledgeEvents acknowledgement ->
+          new NotificationHandler(state).acknowledgeEvents(acknowledgement);
       case PolicyCommand policy -> new PolicyHandler(state).apply(policy);
       case RepositoryCommand.SetRepository(String location) -> {
         state.repositoryLocation = location;

@@ -84,6 +84,16 @@ public sealed interface Query<R> {
     }
   }
 
+  /** Reads the oldest changes that have a transition to post, with all members of their groups. */
+  record ListNotifyingChanges() implements Query<ChangeList> {
+    static final int MAX_GROUP_COUNT = 1_000;
+
+    @Override
+    public Class<ChangeList> resultType() {
+      return ChangeList.class;
+    }
+  }
+
   /** Reads whether a catalog request has been accepted. False is not final. */
   record IsRequestAccepted(String requestId) implements Query<Boolean> {
     @Override

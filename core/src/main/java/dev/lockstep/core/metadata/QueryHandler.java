@@ -4,6 +4,7 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Notification;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Strategy;
@@ -57,6 +58,11 @@ final class QueryHandler {
                   .limit(Math.max(limit, 0)));
       case Query.IsRequestAccepted(String requestId) -> state.recentRequests.contains(requestId);
       case Query.GetRepository _ -> new RepositorySetting(state.repositoryLocation);
+      case Query.ListNotifyingChanges _ ->
+          listGroups(
+              state.changes.values().stream()
+                  .filter(Notification::isPending)
+                  .limit(Query.ListNotifyingChanges.MAX_GROUP_COUNT));
       case Query.GetTimeline _ -> new ClusterTimeline(List.copyOf(state.timeline));
     };
   }

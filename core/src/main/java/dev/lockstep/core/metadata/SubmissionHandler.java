@@ -95,7 +95,10 @@ record SubmissionHandler(MetadataState state) {
       // No tick has maintained these timers since the last decision.
       state.unreachableSinceMillis.clear();
     }
-    if (members.getFirst().plan().group() != null) {
+    Submit first = members.getFirst();
+    if (first.plan().group() != null
+        || first.plan().repack() != null
+        || first.options().requiresCurrentRelease()) {
       state.raiseFormatVersion(MetadataSnapshot.GROUP_FORMAT_VERSION);
     }
     List<Change> changes = members.stream().map(this::createChange).toList();

@@ -18,7 +18,7 @@ record WindowTimer(MetadataState state) {
         || (change.phase() != ChangePhase.SUBMITTED && change.phase() != ChangePhase.COPYING)) {
       return;
     }
-    state.raiseFormatVersion(MetadataSnapshot.GROUP_FORMAT_VERSION);
+
     ChangeWindow next = window.advanceTo(timestampMillis, state.quorumClockMillis);
     if (next.equals(window)) {
       return;

@@ -113,6 +113,22 @@ public record Change(
         events);
   }
 
+  public Change withOptions(ChangeOptions newOptions) {
+    return new Change(
+        changeId,
+        tableId,
+        tableName,
+        sourceVersion,
+        targetVersion,
+        plan,
+        newOptions,
+        controls,
+        phase,
+        decision,
+        epoch,
+        events);
+  }
+
   public Change withControls(ChangeControls newControls) {
     return new Change(
         changeId,

@@ -18,6 +18,11 @@ public record MaintenanceStatement(TokenRange command, List<Target> targets) {
   /** {@code columnList} includes its parentheses, or is empty. */
   public record Target(QualifiedName name, String columnList) {}
 
+  /** The hint for a statement that rewrites a sharded table or its indexes. */
+  public static final String REPACK_HINT =
+      "The command lockstep repack TABLE [--partition NAME] rebuilds partitions and their indexes"
+          + " online.";
+
   private static final Set<String> COMMANDS = Words.parseSet("vacuum analyze analyse reindex");
   private static final Set<String> KEYWORDS =
       Words.parseSet("full freeze verbose analyze analyse concurrently");
@@ -98,8 +103,7 @@ public record MaintenanceStatement(TokenRange command, List<Target> targets) {
           "VACUUM FULL and REINDEX CONCURRENTLY are not supported for sharded relation \""
               + targets.getFirst().name()
               + "\"",
-          "Any change with lockstep alter --strategy copy rebuilds the table and its indexes"
-              + " online.");
+          REPACK_HINT);
     }
     return withTargets(
             targets.stream()

@@ -8,6 +8,7 @@ import dev.lockstep.core.metadata.CoordinatorCommand;
 import dev.lockstep.core.metadata.HandoffCommand;
 import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.MembershipCommand;
+import dev.lockstep.core.metadata.NotificationCommand;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.PolicyCommand;
 import dev.lockstep.core.metadata.RepositoryCommand;
@@ -48,6 +49,7 @@ final class CommandSenders {
           Set.of(NodeRole.GATEWAY, NodeRole.SHARD);
       case CoordinatorCommand _,
           LeaseCommand _,
+          NotificationCommand _,
           PolicyCommand.Step _,
           PlacementCommand.InitializeTopology _,
           PlacementCommand.StartElections _,

@@ -8,16 +8,22 @@ import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.ChangeWindow;
 import dev.lockstep.core.model.LatencyBudget;
+import dev.lockstep.core.model.Notification;
 import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Strategy;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** A command that submits a change and waits for it. */
 abstract class SubmitCommand extends ChangeClientCommand {
@@ -25,6 +31,38 @@ abstract class SubmitCommand extends ChangeClientCommand {
   @FunctionalInterface
   interface Submission {
     Change submitChange(Runnable beforeSubmit) throws InterruptedException;
+  }
+
+  /** Parses the value of {@code --window}. */
+  public static final class WindowConverter implements ITypeConverter<ChangeWindow> {
+    @Override
+    public ChangeWindow convert(String text) {
+      try {
+        return ChangeWindow.parseWindow(text);
+      } catch (IllegalArgumentException failure) {
+        throw new TypeConversionException(failure.getMessage());
+      }
+    }
+  }
+
+  /** Parses the value of {@code --notify}. */
+  public static final class NotificationConverter implements ITypeConverter<Notification> {
+    private static final int MAX_URL_LENGTH = 2_048;
+
+    @Override
+    public Notification convert(String text) throws URISyntaxException {
+      URI url = new URI(text);
+      if (!text.matches("https?://.*")
+          || url.getHost() == null
+          || url.getUserInfo() != null
+          || text.length() > MAX_URL_LENGTH) {
+        throw new TypeConversionException(
+            "expected an http:// or https:// URL with a host, no user name and at most "
+                + MAX_URL_LENGTH
+                + " characters");
+      }
+      return new Notification(text, 0);
+    }
   }
 
   @Mixin WaitOptions waitOptions = new WaitOptions();
@@ -69,6 +107,20 @@ abstract class SubmitCommand extends ChangeClientCommand {
       description = "Copies and stays caught up until `lockstep cutover`.")
   boolean postpone;
 
+  @Option(
+      names = "--window",
+      paramLabel = "HH:MM-HH:MM",
+      converter = WindowConverter.class,
+      description = "Confines the bulk work and the vote to these hours of each day, in UTC.")
+  @Nullable ChangeWindow window;
+
+  @Option(
+      names = "--notify",
+      paramLabel = "URL",
+      converter = NotificationConverter.class,
+      description = "The coordinator posts each transition to this URL as JSON.")
+  @Nullable Notification notification;
+
   @Option(names = "--detach", description = "Returns once the change is submitted.")
   boolean detach;
 
@@ -96,8 +148,9 @@ abstract class SubmitCommand extends ChangeClientCommand {
             postpone,
             maxWriteP99 == null
                 ? null
-                : new LatencyBudget(TimeUnit.MICROSECONDS.convert(maxWriteP99), true, 0));
-    return new ChangeOptions(strategy, recovery, shardTimeout.toMillis(), controls);
+                : new LatencyBudget(TimeUnit.MICROSECONDS.convert(maxWriteP99), true, 0),
+            window == null ? null : window.advanceTo(System.currentTimeMillis(), 0));
+    return new ChangeOptions(strategy, recovery, shardTimeout.toMillis(), controls, notification);
   }
 
   /** Returns the exit code. */

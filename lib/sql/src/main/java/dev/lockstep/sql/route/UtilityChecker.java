@@ -1,5 +1,6 @@
 package dev.lockstep.sql.route;
 
+import dev.lockstep.sql.MaintenanceStatement;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
@@ -108,12 +109,18 @@ record UtilityChecker(NameResolver names) {
       throw SqlException.createUnsupported(
           "this %s statement cannot reference sharded relation \"%s\""
               .formatted(statement.get(0).value().toUpperCase(Locale.ROOT), name),
-          statement.get(0).isAnyWord(Set.of("grant", "revoke"))
-              ? "The login determines the privileges on a sharded table: reader can read it, and"
-                  + " application can also write it."
-              : "Sharded tables support SELECT, INSERT, UPDATE, DELETE, COPY, TRUNCATE, COMMENT,"
-                  + " table and index DDL, and VACUUM, ANALYZE or REINDEX, sent as separate"
-                  + " statements.");
+          selectHint(statement));
     }
+  }
+
+  private static String selectHint(TokenRange statement) {
+    if (statement.get(0).isAnyWord(Set.of("grant", "revoke"))) {
+      return "The login determines the privileges on a sharded table: reader can read it, and"
+                 + " application can also write it.";
+    } else if (statement.get(0).isAnyWord(Set.of("cluster", "reindex"))) {
+      return MaintenanceStatement.REPACK_HINT;
+    }
+    return "Sharded tables support SELECT, INSERT, UPDATE, DELETE, COPY, TRUNCATE, COMMENT, table"
+               + " and index DDL, and VACUUM, ANALYZE or REINDEX, sent as separate statements.";
   }
 }
