@@ -22,6 +22,7 @@ import dev.lockstep.cli.cluster.ClusterCommand;
 import dev.lockstep.cli.cluster.MetadataCommand;
 import dev.lockstep.cli.cluster.NodeCommand;
 import dev.lockstep.cli.option.ExitCodes;
+import dev.lockstep.cli.policy.PartitionsCommand;
 import dev.lockstep.common.Release;
 import dev.lockstep.rpc.RpcException;
 import java.io.IOException;
@@ -54,6 +55,7 @@ public final class Main {
           RevertCommand.class,
           MoveCommand.class,
           RebalanceCommand.class,
+          PartitionsCommand.class,
           StatusCommand.class,
           WaitCommand.class,
           HistoryCommand.class,

@@ -7,6 +7,7 @@ import dev.lockstep.core.model.PolicyState;
 import dev.lockstep.core.model.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -127,17 +128,23 @@ public final class PolicyPlanner {
           .orElse(new Cancel(expiry.expiryId()));
     } else if (expired.isEmpty()) {
       return new Idle();
-    } else if (state.dropsSuspended()) {
-      return new Wait(
-          expired.getFirst(), "a restore has suspended the drops; set --keep-partitions again");
+    }
+    return findDropObstacle(state, lease)
+        .<ExpiryStep>map(reason -> new Wait(expired.getFirst(), reason))
+        .orElse(new Start(expired.getFirst()));
+  }
+
+  /** Returns why no further drop may begin now. */
+  public static Optional<String> findDropObstacle(PolicyState state, CoordinatorLease lease) {
+    if (state.dropsSuspended()) {
+      return Optional.of("a restore has suspended the drops; set --keep-partitions again");
     }
     int maxDropsPerDay = state.policy().maxDropsPerDay();
     long delayMillis = state.budget().computeDelayMillis(lease, maxDropsPerDay);
     return delayMillis == 0
-        ? new Start(expired.getFirst())
-        : new Wait(
-            expired.getFirst(),
-            "--max-drops-per-day %d allows the next drop in %d min"
+        ? Optional.empty()
+        : Optional.of(
+            "--max-drops-per-day %d allows it in %d min"
                 .formatted(maxDropsPerDay, Math.ceilDiv(delayMillis, 60_000)));
   }
 
@@ -150,8 +157,11 @@ public final class PolicyPlanner {
     return catalog.version() >= expiryId
         && catalog
             .findTable(tableId)
-            .filter(table -> table.findPartitionByName(partitionName).isPresent())
-            .filter(table -> table.policy() == null || !table.policy().hasExpiry(expiryId))
-            .isPresent();
+            .map(
+                table ->
+                    table.findPartitionByName(partitionName).isPresent()
+                        && (table.policy() == null || !table.policy().hasExpiry(expiryId)))
+            // A released table keeps its data.
+            .orElse(true);
   }
 }

@@ -57,7 +57,11 @@ public final class ShardMethods {
    * probe. The shard declines the request if that takes longer than five seconds.
    */
   public static final RpcMethod<SyncRequest, SyncResult> SYNC_CATALOG =
-      new RpcMethod<>("SyncCatalog", SyncRequest.class, SyncResult.class, Set.of(NodeRole.GATEWAY));
+      new RpcMethod<>(
+          "SyncCatalog",
+          SyncRequest.class,
+          SyncResult.class,
+          Set.of(NodeRole.GATEWAY, NodeRole.COORDINATOR));
 
   /** Reads what the shard has stored of the metadata. It requires no metadata quorum. */
   public static final RpcMethod<ExportRequest, ExportedState> EXPORT_STATE =

@@ -2,6 +2,7 @@ package dev.lockstep.coordinator;
 
 import dev.lockstep.client.CoordinatorMethods;
 import dev.lockstep.coordinator.failover.FailoverDriver;
+import dev.lockstep.coordinator.policy.PolicyDriver;
 import dev.lockstep.core.coordinator.Coordinator;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.rpc.LeaderCandidate;
@@ -28,6 +29,7 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
       Thread.ofPlatform().name("coordinator").unstarted(this::runEventLoop);
   private final NodeContext context;
   private final ReachabilityMonitor reachability;
+  private final PolicyDriver policies;
   private volatile @Nullable FailoverDriver failover;
   private volatile long heldEpoch;
 
@@ -37,6 +39,7 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
     coordinator =
         new Coordinator(
             context.node().name(), UUID.randomUUID().getLeastSignificantBits(), environment);
+    policies = new PolicyDriver(context, () -> heldEpoch);
     reachability =
         new ReachabilityMonitor(
             context, this::isCutOffHolder, this::resignLease, this::setRenewalsDelayed);
@@ -54,6 +57,7 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
     new ChangeMetrics(context.metrics(), node::listProgress).registerGauges();
     node.thread.start();
     node.reachability.start();
+    node.policies.start();
     return node;
   }
 
@@ -65,6 +69,7 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
   @Override
   public void close() {
     reachability.close();
+    policies.close();
     thread.interrupt();
   }
 

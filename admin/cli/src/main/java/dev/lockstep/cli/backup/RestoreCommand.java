@@ -2,9 +2,11 @@ package dev.lockstep.cli.backup;
 
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cli.option.JsonOption;
+import dev.lockstep.client.repository.PartitionArchive;
 import dev.lockstep.client.repository.Repository;
 import dev.lockstep.client.repository.RestorePoints;
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.backup.ArchiveLoader;
 import dev.lockstep.cluster.backup.BackupRestorer;
 import dev.lockstep.cluster.backup.PartitionRestorer;
 import dev.lockstep.cluster.backup.RepositoryControl;
@@ -58,7 +60,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "LOCATION",
-      description = "A repository, or the output of the backup command.")
+      description =
+          "A repository, the output of the backup command, or the archive of a partition policy.")
   String location = "";
 
   @Option(
@@ -139,19 +142,30 @@ public final class RestoreCommand implements Callable<Integer> {
     if (dryRun) {
       throw new IllegalArgumentException("--dry-run verifies a whole point; omit --partition");
     }
-    RestorePoint point = selectPoint(Repository.open(repositoryLocation));
+    Instant time;
     long rowCount;
-    try (ClusterConnection connection = cluster.openConnection()) {
-      rowCount =
-          new PartitionRestorer(connection, repositoryLocation, point, options.partitionName)
-              .restoreInto(options.tableName, System.err::println);
+    if (PartitionArchive.isArchive(repositoryLocation)) {
+      ArchiveLoader loader =
+          new ArchiveLoader(
+              repositoryLocation,
+              options.partitionName,
+              requestedTime == null ? null : requestedTime.toInstant(),
+              System.err::println);
+      time = loader.getExportTime();
+      try (ClusterConnection connection = cluster.openConnection()) {
+        rowCount = loader.restoreInto(connection, options.tableName);
+      }
+    } else {
+      RestorePoint point = selectPoint(Repository.open(repositoryLocation));
+      time = Instant.ofEpochMilli(point.timeMillis());
+      try (ClusterConnection connection = cluster.openConnection()) {
+        rowCount =
+            new PartitionRestorer(connection, repositoryLocation, point, options.partitionName)
+                .restoreInto(options.tableName, System.err::println);
+      }
     }
     output.printReport(
-        new PartitionReport(
-            Instant.ofEpochMilli(point.timeMillis()).toString(),
-            options.partitionName,
-            options.tableName,
-            rowCount),
+        new PartitionReport(time.toString(), options.partitionName, options.tableName, rowCount),
         report ->
             System.out.printf(
                 "Restored the %,d rows that %s had at %s into %s.%n",

@@ -2,9 +2,11 @@ package dev.lockstep.cluster.backup;
 
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.backup.BackupManifest.TableEntry;
+import dev.lockstep.cluster.policy.PolicyControl;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.PartitionedRange;
+import dev.lockstep.core.model.PolicyState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.definition.OverloadedBuiltins;
 import dev.lockstep.postgres.server.PostgresInstallation;
@@ -52,6 +54,12 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
         cluster.getOperatorEndpoints().getFirst(),
         privileges.subList(roles.size(), privileges.size()));
     UnshardedPrivileges.restoreRoutineFlags(cluster, manifest.routineFlags());
+    for (TableEntry entry : manifest.tables()) {
+      PolicyState state = entry.table().policy();
+      if (state != null) {
+        new PolicyControl(cluster, entry.table().name()).restorePolicy(state.policy());
+      }
+    }
     if (!differences.isEmpty()) {
       throw new IOException(
           "all tables and privileges were restored, but these objects differ from the backup: "

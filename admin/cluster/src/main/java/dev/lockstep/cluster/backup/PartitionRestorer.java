@@ -9,10 +9,8 @@ import dev.lockstep.client.repository.RepositoryMethods.ExportState;
 import dev.lockstep.client.repository.RepositoryMethods.ExportStep;
 import dev.lockstep.client.repository.RepositoryMethods.ExportedPartition;
 import dev.lockstep.cluster.ClusterConnection;
-import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
-import dev.lockstep.core.Sql;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
@@ -20,7 +18,6 @@ import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.core.recovery.RestorePoint;
-import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.RpcException;
 import java.io.IOException;
@@ -36,7 +33,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -91,11 +87,17 @@ public final class PartitionRestorer {
   public long restoreInto(String targetName, Consumer<String> progress)
       throws IOException, SQLException, InterruptedException {
     BackupWriter.checkSupervised(cluster);
+    RestoreTarget newTable =
+        new RestoreTarget(
+            cluster,
+            targetName,
+            table.schema().columns().stream()
+                .map(column -> Map.entry(column.name(), column.type()))
+                .toList());
     String target;
-    try (Connection gateway = connectToGateway()) {
-      target = quoteTableName(gateway, targetName);
+    try (Connection gateway = newTable.connectToGateway()) {
       // This finds an existing table or a missing type before the long part.
-      createTable(gateway, target);
+      target = newTable.createTable(gateway);
       gateway.rollback();
     }
     List<Export> exports = assignNodes();
@@ -109,8 +111,8 @@ public final class PartitionRestorer {
         // The nodes delay each answer.
       }
       progress.accept("copying the rows into " + target);
-      try (Connection gateway = connectToGateway()) {
-        createTable(gateway, target);
+      try (Connection gateway = newTable.connectToGateway()) {
+        var _ = newTable.createTable(gateway);
         long rowCount = copyRows(gateway, target, exports);
         gateway.commit();
         return rowCount;
@@ -130,38 +132,6 @@ public final class PartitionRestorer {
                   .handle((_, _) -> true)
                   .join());
     }
-  }
-
-  private static String quoteTableName(Connection gateway, String name) throws SQLException {
-    return Jdbc.queryOne(
-        gateway,
-        "SELECT pg_catalog.parse_ident(?)",
-        row ->
-            List.of((String[]) row.getArray(1).getArray()).stream()
-                .map(Sql::quoteIdentifier)
-                .collect(Collectors.joining(".")),
-        name);
-  }
-
-  private void createTable(Connection gateway, String target) throws SQLException {
-    gateway.setAutoCommit(false);
-    Jdbc.execute(
-        gateway,
-        table.schema().columns().stream()
-            .map(column -> Sql.quoteIdentifier(column.name()) + " " + column.type())
-            .collect(Collectors.joining(", ", "CREATE TABLE " + target + " (", ")")));
-  }
-
-  private Connection connectToGateway() throws SQLException {
-    SQLException lastFailure = new SQLException("the cluster has no gateway");
-    for (SqlEndpoint endpoint : cluster.getOperatorEndpoints()) {
-      try {
-        return endpoint.openConnection();
-      } catch (SQLException failure) {
-        lastFailure = failure;
-      }
-    }
-    throw lastFailure;
   }
 
   /** Prefers the nodes without a replica of the busiest shard, and then free disk space. */

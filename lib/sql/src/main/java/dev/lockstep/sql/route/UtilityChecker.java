@@ -116,11 +116,11 @@ record UtilityChecker(NameResolver names) {
   private static String selectHint(TokenRange statement) {
     if (statement.get(0).isAnyWord(Set.of("grant", "revoke"))) {
       return "The login determines the privileges on a sharded table: reader can read it, and"
-                 + " application can also write it.";
+          + " application can also write it.";
     } else if (statement.get(0).isAnyWord(Set.of("cluster", "reindex"))) {
       return MaintenanceStatement.REPACK_HINT;
     }
     return "Sharded tables support SELECT, INSERT, UPDATE, DELETE, COPY, TRUNCATE, COMMENT, table"
-               + " and index DDL, and VACUUM, ANALYZE or REINDEX, sent as separate statements.";
+        + " and index DDL, and VACUUM, ANALYZE or REINDEX, sent as separate statements.";
   }
 }

@@ -27,6 +27,7 @@ import dev.lockstep.rpc.RpcServer;
 import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.isolation.BulkIsolation;
 import dev.lockstep.shard.isolation.MachineMemory;
+import dev.lockstep.shard.policy.PolicyAgent;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.primary.Replication;
@@ -140,6 +141,7 @@ public final class ControlService implements PrimaryLifecycle {
     server.register(
         ShardMethods.FOLLOW_PARTITIONS,
         request -> getPrimary(request.shardId()).followPartitions());
+    PolicyAgent.registerMethods(context, shardId -> getPrimary(shardId).getPolicyAgent());
     server.register(ShardMethods.EXPORT_STATE, request -> exportState(request.shardId()));
   }
 
@@ -215,7 +217,9 @@ public final class ControlService implements PrimaryLifecycle {
     StateStore store = new StateStore(environment);
     MovePeers peers = new MovePeers(context, primaryContext, metadata);
     try {
-      ShardPrimary primary = new ShardPrimary(environment, store, metadata, peers, dataServer);
+      ShardPrimary primary =
+          new ShardPrimary(
+              context.cluster().clusterId(), environment, store, metadata, peers, dataServer);
       replications.put(shardId, primaryContext.replication());
       primaries.put(shardId, primary);
       scheduler.addMonitor(shardId, environment.latencyMonitor());

@@ -19,6 +19,8 @@ import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.data.DataService;
 import dev.lockstep.shard.external.PartitionFollower;
+import dev.lockstep.shard.policy.PolicyAgent;
+import dev.lockstep.shard.policy.PolicyHost;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.primary.StateExporter;
@@ -52,6 +54,7 @@ final class ShardPrimary implements AutoCloseable {
   private final PreflightHandler preflight;
   private final MaintenanceRunner maintenance;
   private final DropVoter dropVoter;
+  private final PolicyAgent policyAgent;
   private final PeriodicTask leaseRenewal;
   private final PeriodicTask dropConfirmation;
   private final UnrecordedRelations unrecordedRelations;
@@ -62,6 +65,7 @@ final class ShardPrimary implements AutoCloseable {
   private final @Nullable AutovacuumCanceller canceller;
 
   ShardPrimary(
+      String clusterId,
       PrimaryEnvironment environment,
       StateStore store,
       MetadataClient metadata,
@@ -138,6 +142,12 @@ final class ShardPrimary implements AutoCloseable {
                             .findLatest()
                             .filter(leased -> leased.view().catalog() != null)
                             .isPresent());
+    policyAgent =
+        new PolicyAgent(
+            new PolicyHost(
+                clusterId, primary, environment.hostScheduler(), environment.backendIsolation()),
+            store,
+            state.getCatalogObserver()::getNewestCatalog);
     dispatcher.startDispatching();
     leaseRenewal.start();
     dropConfirmation.start();
@@ -152,6 +162,10 @@ final class ShardPrimary implements AutoCloseable {
 
   MaintenanceRunner getMaintenance() {
     return maintenance;
+  }
+
+  PolicyAgent getPolicyAgent() {
+    return policyAgent;
   }
 
   DropVoter getDropVoter() {
@@ -295,6 +309,7 @@ final class ShardPrimary implements AutoCloseable {
         canceller.close();
       }
       maintenance.close();
+      policyAgent.close();
       leaseRenewal.close();
       dropConfirmation.close();
       dispatcher.close();

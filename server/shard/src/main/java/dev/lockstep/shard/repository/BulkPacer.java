@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Makes one stream of a repository share the host's copy rate with its changes. Not thread-safe.
  */
-final class BulkPacer {
+public final class BulkPacer {
   private static final int STEP_BYTES = 1 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -21,13 +21,13 @@ final class BulkPacer {
       new HostScheduler.Demand(UUID.randomUUID().toString(), ChangeControls.DEFAULT, 0, true, null);
   private long unpacedBytes;
 
-  BulkPacer(HostScheduler scheduler, BackendIsolation isolation) {
+  public BulkPacer(HostScheduler scheduler, BackendIsolation isolation) {
     this.scheduler = scheduler;
     this.isolation = isolation;
   }
 
   /** Waits until the host admits {@code byteCount} more bytes. */
-  void awaitAdmission(long byteCount) throws InterruptedException {
+  public void awaitAdmission(long byteCount) throws InterruptedException {
     unpacedBytes += byteCount;
     if (unpacedBytes < STEP_BYTES) {
       return;
