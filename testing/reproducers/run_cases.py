@@ -13,7 +13,6 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -26,6 +25,7 @@ TIMEOUT_SECONDS = 900
 SKIPPED_EXIT_CODE = 77
 MIN_IDLE_FRACTION = 0.2
 IDLE_SAMPLE_SECONDS = 4
+PROCESSORS_PER_START = 3
 # Like those of the Java tests, the clusters are too short-lived for the optimizing compiler.
 DEFAULT_ENVIRONMENT = {
     "LOCKSTEP": str(ROOT_DIRECTORY / "bin/lockstep"),
@@ -98,14 +98,36 @@ def read_cpu_ticks() -> tuple[int, int]:
     return ticks[3], sum(ticks)
 
 
-def wait_for_idle_cpu(is_required: Callable[[], bool]) -> None:
-    """Returns once MIN_IDLE_FRACTION of the processors are idle, or is_required returns False."""
-    while is_required():
-        start_idle, start_total = read_cpu_ticks()
-        time.sleep(IDLE_SAMPLE_SECONDS)
-        idle, total = read_cpu_ticks()
-        if idle - start_idle >= MIN_IDLE_FRACTION * (total - start_total):
-            return
+def count_affordable_starts() -> int:
+    """Samples the processors, and returns how many cases can start while MIN_IDLE_FRACTION of them are idle."""
+    start_idle, start_total = read_cpu_ticks()
+    time.sleep(IDLE_SAMPLE_SECONDS)
+    idle, total = read_cpu_ticks()
+    spare_fraction = (idle - start_idle) / (total - start_total) - MIN_IDLE_FRACTION
+    return 0 if spare_fraction < 0 else 1 + int(spare_fraction * os.cpu_count() / PROCESSORS_PER_START)
+
+
+class StartLimiter:
+    """Paces the starts of cases by the idle processors. Thread-safe."""
+
+    def __init__(self, marker_file: Path | None, job_count: int):
+        self.marker_file = marker_file
+        self.job_count = job_count
+        self.lock = threading.Lock()
+        self.permit_count = 0
+        self.permit_deadline = 0.0
+
+    def acquire_ports(self, base_ports: queue.Queue[int]) -> int:
+        """Returns a free base port once a case may start. While marker_file exists, one sample permits one start."""
+        with self.lock:
+            while self.marker_file and (self.marker_file.exists() or base_ports.qsize() <= self.job_count / 2):
+                if self.permit_count > 0 and time.monotonic() < self.permit_deadline:
+                    break
+                start_count = count_affordable_starts()
+                self.permit_count = min(start_count, 1) if self.marker_file.exists() else start_count
+                self.permit_deadline = time.monotonic() + IDLE_SAMPLE_SECONDS
+            self.permit_count -= 1
+            return base_ports.get()
 
 
 def main() -> int:
@@ -132,14 +154,11 @@ def main() -> int:
     for index in range(arguments.jobs):
         base_ports.put(int(os.environ.get("BASE_PORT", 9000)) + index * PORTS_PER_JOB)
 
-    start_lock = threading.Lock()
+    limiter = StartLimiter(arguments.yield_while, arguments.jobs)
     durations: dict[str, int] = {}
 
     def run_on_free_ports(case: Case) -> str:
-        with start_lock:
-            if arguments.yield_while:
-                wait_for_idle_cpu(lambda: arguments.yield_while.exists() or base_ports.qsize() <= arguments.jobs / 2)
-            base_port = base_ports.get()
+        base_port = limiter.acquire_ports(base_ports)
         try:
             return run_case(case, base_port, log_directory, durations)
         finally:
