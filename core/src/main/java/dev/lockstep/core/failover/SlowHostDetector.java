@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * journal/slow-hosts.md.
  */
 final class SlowHostDetector {
+  /** Hosts measure themselves from this delay on, so that their samples precede a longer one. */
   private static final long SLOW_WRITE_MILLIS = 50;
   private static final long MEASUREMENT_MILLIS = 3_000;
 
@@ -27,8 +28,11 @@ final class SlowHostDetector {
   /** A suspension that has not helped by this score ends, so that the change can finish. */
   private static final long MAX_SCORE = 30_000;
 
-  /** A switchover delays writes by seconds, which a shorter delay does not justify. */
-  private static final long HANDOVER_WRITE_MILLIS = 200;
+  /**
+   * A shorter delay is left to the table's latency budget. A suspension delays the whole change, and
+   * a switchover delays writes by seconds.
+   */
+  private static final long HARMFUL_WRITE_MILLIS = 200;
 
   /** The successor's own primaries must write this many times as fast. */
   private static final int MIN_SPEEDUP = 4;
@@ -114,6 +118,8 @@ final class SlowHostDetector {
     Set<String> successors = new TreeSet<>();
     if (delayMillis >= SLOW_WRITE_MILLIS) {
       history.measurementEndMillis = nowMillis + MEASUREMENT_MILLIS;
+    }
+    if (delayMillis >= HARMFUL_WRITE_MILLIS) {
       for (String candidate : candidates) {
         HostReport standby = reports.get(candidate);
         Slowness slowness = standby == null ? null : compareHosts(report, standby, delayMillis);
@@ -171,7 +177,7 @@ final class SlowHostDetector {
     boolean isSuspended =
         nowMillis < history.suspensionEndMillis
             && nowMillis - history.suspensionStartMillis >= SETTLING_MILLIS;
-    if (delayMillis < HANDOVER_WRITE_MILLIS) {
+    if (delayMillis < HARMFUL_WRITE_MILLIS) {
       history.handoverScore -= stepMillis;
     } else if (!hasSuccessor) {
       history.handoverScore -= RECOVERY_RATE * stepMillis;
@@ -183,8 +189,7 @@ final class SlowHostDetector {
 
   /** Spare capacity is no proof for a host that has slow writes of its own. */
   private static boolean justifiesHandover(HostReport standby, long delayMillis) {
-    return delayMillis >= HANDOVER_WRITE_MILLIS
-        && standby.slowness() == null
+    return standby.slowness() == null
         && standby.writeDelayMillis().values().stream()
             .allMatch(millis -> MIN_SPEEDUP * millis <= delayMillis);
   }

@@ -84,7 +84,7 @@ public final class SlowHostSimulation {
     scheduler.recordEvent("disk saturated by bulk work");
     preferredHost.bytesPerSecond = 35 << 20;
     preferredHost.bulkBytesPerSecond = 30 << 20;
-    preferredHost.slowWriteMillis = 60L + scheduler.drawInt(340);
+    preferredHost.slowWriteMillis = 200L + scheduler.drawInt(200);
     preferredHost.slowFlushMillis = 60 + scheduler.drawInt(200);
     awaitSuspension();
     checkElectionCount(0, "a host failed over although each suspension helped");
@@ -110,9 +110,9 @@ public final class SlowHostSimulation {
   private void delayWritesSlightly() {
     scheduler.recordEvent("slightly delayed writes");
     preferredHost.bytesPerSecond = 15 << 20;
-    preferredHost.slowWriteMillis = 50L + scheduler.drawInt(100);
+    preferredHost.slowWriteMillis = 50L + scheduler.drawInt(150);
     preferredHost.slowFlushMillis = 60;
-    awaitSuspension();
+    checkInvariant(!runUntilSuspension(), "a host suspended bulk work for a slight delay");
     checkElectionCount(0, "a host failed over for a slight delay");
   }
 
@@ -180,11 +180,13 @@ public final class SlowHostSimulation {
   }
 
   private void awaitSuspension() {
-    checkInvariant(
-        scheduler.runUntil(
+    checkInvariant(runUntilSuspension(), "a slow host did not suspend bulk work");
+  }
+
+  private boolean runUntilSuspension() {
+    return scheduler.runUntil(
             () -> preferredHost.state.suspendsBulkWork(preferred.getMonotonicMillis()),
-            SUSPENSION_TIMEOUT_MILLIS),
-        "a slow host did not suspend bulk work");
+            SUSPENSION_TIMEOUT_MILLIS);
   }
 
   private void awaitHandover(long timeoutMillis) {
