@@ -178,8 +178,7 @@ final class ChangeDriver {
       return;
     }
     if (step == null) {
-      environment.requestReport(
-          shardId, changeId, reply -> receiveReport(shardId, call, reply.orElse(null)));
+      environment.requestReport( shardId, changeId, (int) copyingShardCount, reply -> receiveReport(shardId, call, reply.orElse(null)));
     } else {
       environment.sendStep(
           shardId,

@@ -221,8 +221,7 @@ class LeaseTest {
     }
 
     @Override
-    public void requestReport(
-        int shardId, String changeId, Consumer<Optional<ShardReport>> callback) {
+    public void requestReport( int shardId, String changeId, int buildingShardCount, Consumer<Optional<ShardReport>> callback) {
       throw new UnsupportedOperationException();
     }
 

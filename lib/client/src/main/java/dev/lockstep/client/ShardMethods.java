@@ -83,7 +83,12 @@ public final class ShardMethods {
 
   public record StepRequest(int shardId, Step step) {}
 
-  public record ReportRequest(int shardId, String changeId) {}
+  /** {@code buildingShardCount} shards have not finished the change's builds; 0 if it is unknown. */
+  public record ReportRequest(int shardId, String changeId, @OptionalField int buildingShardCount) {
+    public ReportRequest(int shardId, String changeId) {
+      this(shardId, changeId, 0);
+    }
+  }
 
   /** The statement is invalid or unsupported; no retry can succeed unless the state is 40001. */
   public record Refusal(String sqlState, String message)

@@ -20,7 +20,7 @@ public interface CoordinatorTransport {
 
   StepResult sendStep(int shardId, Step step);
 
-  ShardReport requestReport(int shardId, String changeId);
+  ShardReport requestReport(int shardId, String changeId, int buildingShardCount);
 
   List<PartitionLoad> requestOffers(int shardId, String changeId, List<Long> partitionIds);
 }

@@ -128,11 +128,11 @@ public final class RpcTransport implements CoordinatorTransport {
   }
 
   @Override
-  public ShardReport requestReport(int shardId, String changeId) {
+  public ShardReport requestReport(int shardId, String changeId, int buildingShardCount) {
     return shards.call(
         shardId,
         ShardMethods.GET_REPORT,
-        new ShardMethods.ReportRequest(shardId, changeId),
+        new ShardMethods.ReportRequest(shardId, changeId, buildingShardCount),
         SHARD_TIMEOUT);
   }
 

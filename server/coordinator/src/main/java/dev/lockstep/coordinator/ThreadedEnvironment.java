@@ -70,9 +70,8 @@ final class ThreadedEnvironment implements CoordinatorEnvironment {
   }
 
   @Override
-  public void requestReport(
-      int shardId, String changeId, Consumer<Optional<ShardReport>> callback) {
-    startCall(() -> transport.requestReport(shardId, changeId), callback);
+  public void requestReport( int shardId, String changeId, int buildingShardCount, Consumer<Optional<ShardReport>> callback) {
+    startCall(() -> transport.requestReport(shardId, changeId, buildingShardCount), callback);
   }
 
   @Override

@@ -119,6 +119,23 @@ class HostSchedulerTest {
         .isEqualTo(MINIMAL_GRANT);
   }
 
+  /** Of 120 shards, each may have 2.5 slow writes a second while all build. This host has 20. */
+  @ParameterizedTest
+  @CsvSource({"120, 1", "40, 1", "2, 8"})
+  void lastShardsReceiveTheBudgetOfTheFinishedOnes(int buildingCount, int expectedWorkerCount) {
+    HostScheduler member = new HostScheduler(8, 120, MachineQueue.createUnshared(), clockNanos::get);
+    member.addMonitor(0, monitor);
+    Demand demand = createDemand(new LatencyBudget(50_000, false, 500));
+    BulkGrant grant = member.requestGrant(demand, true);
+    for (int index = 0; index < 31; index++) {
+      member.recordBuildingShards("change", buildingCount);
+      recordMixedWrites(50, 2);
+      clockNanos.addAndGet(LatencyController.SAMPLE_INTERVAL.toNanos());
+      grant = member.requestGrant(demand, true);
+    }
+    assertThat(grant.computeWorkerCount(8)).isEqualTo(expectedWorkerCount);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 8", "true, 1"})
   void onlyAnExplicitLimitSlowsAChangeForAFewSlowWrites(boolean explicit, int expectedWorkerCount) {

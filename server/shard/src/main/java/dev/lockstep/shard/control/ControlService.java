@@ -82,7 +82,10 @@ public final class ControlService implements PrimaryLifecycle {
         request -> getPrimary(request.shardId()).getSteps().applyStep(request.step()));
     server.register(
         ShardMethods.GET_REPORT,
-        request -> getPrimary(request.shardId()).getSteps().getReport(request.changeId()));
+        request -> {
+          localScheduler.recordBuildingShards(request.changeId(), request.buildingShardCount());
+          return getPrimary(request.shardId()).getSteps().getReport(request.changeId());
+        });
     server.register(
         ShardMethods.PLAN_CHANGE,
         request -> getPrimary(request.shardId()).getPreflight().planChange(request));

@@ -124,8 +124,8 @@ public final class BreakpointCoordinator implements CoordinatorTransport {
   }
 
   @Override
-  public ShardReport requestReport(int shardId, String changeId) {
-    return delegate.requestReport(shardId, changeId);
+  public ShardReport requestReport(int shardId, String changeId, int buildingShardCount) {
+    return delegate.requestReport(shardId, changeId, buildingShardCount);
   }
 
   @Override

@@ -81,8 +81,7 @@ final class SimulatedCoordinator extends SimulatedNode implements CoordinatorEnv
   }
 
   @Override
-  public void requestReport(
-      int shardId, String changeId, Consumer<Optional<ShardReport>> callback) {
+  public void requestReport( int shardId, String changeId, int buildingShardCount, Consumer<Optional<ShardReport>> callback) {
     SimulatedShard shard = cluster.shards.get(shardId);
     cluster.network.call(
         this,

@@ -41,6 +41,8 @@ public final class HostScheduler {
     }
   }
 
+  private record BuildingShards(int count, long reportNanos) {}
+
   private record Requester(Demand demand, boolean local, long requestNanos) {}
 
   /** The workers that fit into the connections which a server reserves for changes. */
@@ -71,6 +73,7 @@ public final class HostScheduler {
   private final LongSupplier clock;
   private final Map<Integer, WriteLatencyMonitor> monitors = new ConcurrentHashMap<>();
   private final Map<String, Requester> requesters = new HashMap<>();
+  private final Map<String, BuildingShards> buildingShards = new HashMap<>();
   private @Nullable LatencyController controller;
   private long lastSampleNanos;
   private long nextChunkNanos;
@@ -112,6 +115,19 @@ public final class HostScheduler {
 
   public int getMaxWorkerCount() {
     return maxWorkerCount;
+  }
+
+  /** Records that {@code count} shards of the cluster still build; 0 is ignored as unknown. */
+  public synchronized void recordBuildingShards(String changeId, int count) {
+    removeExpiredCounts();
+    if (count > 0) {
+      buildingShards.put(changeId, new BuildingShards(count, clock.getAsLong()));
+    }
+  }
+
+  private void removeExpiredCounts() {
+    long nowNanos = clock.getAsLong();
+    buildingShards.values().removeIf(shards -> nowNanos - shards.reportNanos() > ACTIVITY_TIMEOUT.toNanos());
   }
 
   /** Returns the write rate of the host's primaries in the last sample. */
@@ -157,8 +173,12 @@ public final class HostScheduler {
     localChangeCount = (int) Math.max(1, active.stream().filter(Requester::local).count());
     List<Demand> demands = active.stream().map(Requester::demand).toList();
     current.setMinimumRate(demands.stream().mapToDouble(Demand::minBytesPerSecond).sum());
-    current.recordSample(
-        elapsed,
+    removeExpiredCounts();
+    current.setBuildingShardCount(
+        buildingShards.isEmpty()
+            ? shardCount
+            : buildingShards.values().stream().mapToInt(BuildingShards::count).sum());
+    current.recordSample( elapsed,
         demands.stream()
             .map(Demand::controls)
             // A base backup has no budget, and must not tighten that of a change.

@@ -29,8 +29,14 @@ public final class LatencyController {
   /** This part of it is divided among the hosts by their write rates. */
   private static final double PROPORTIONAL_SLOW_FRACTION = 0.003;
 
-  /** This part is divided equally, which frees quiet hosts. The rest is left to the cutover. */
+  /**
+   * This part is divided equally among the hosts that still build, which frees quiet ones and then
+   * the last ones. The rest is left to the cutover.
+   */
   private static final double EQUAL_SLOW_FRACTION = 0.005;
+
+  /** The build of one shard slows the hosts of all its replicas. */
+  private static final int HOSTS_PER_SHARD = 3;
 
   /** Without an explicit limit, the table may have this many slow writes at any write rate. */
   private static final double MIN_SLOW_WRITES_PER_SECOND = 10;
@@ -84,6 +90,7 @@ public final class LatencyController {
   private final WriteLatencyMonitor.Cursor cursor = new WriteLatencyMonitor.Cursor();
   private final long baselineMicros;
   private final double maxLevel;
+  private double equalShareRatio = 1;
   private double minLevel = MIN_LEVEL;
   private double level;
   private double writesPerSecond;
@@ -135,6 +142,11 @@ public final class LatencyController {
     minLevel =
         Math.clamp(
             bytesPerSecond / BulkGrant.COPY_BYTES_PER_SECOND_PER_LEVEL, MIN_LEVEL, maxLevel / 2);
+  }
+
+  /** Gives this host its part of the budget that the hosts of finished shards no longer use. */
+  void setBuildingShardCount(int count) {
+    equalShareRatio = Math.max(1, (double) shardCount / (HOSTS_PER_SHARD * count));
   }
 
   /** Returns the latency above which a write is slow under {@code controls}. */
@@ -239,7 +251,7 @@ public final class LatencyController {
         PROPORTIONAL_SLOW_FRACTION * writeCount
             + (budget == null
                 ? 0
-                : EQUAL_SLOW_FRACTION * budget.meanWritesPerSecond() * shardSeconds);
+                : EQUAL_SLOW_FRACTION * equalShareRatio * budget.meanWritesPerSecond() * shardSeconds);
     return budget != null && budget.explicit()
         ? allowedCount
         : Math.max(allowedCount, MIN_SLOW_WRITES_PER_SECOND / shardCount * shardSeconds);
