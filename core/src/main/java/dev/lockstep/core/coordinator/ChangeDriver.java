@@ -178,7 +178,11 @@ final class ChangeDriver {
       return;
     }
     if (step == null) {
-      environment.requestReport( shardId, changeId, (int) copyingShardCount, reply -> receiveReport(shardId, call, reply.orElse(null)));
+      environment.requestReport(
+          shardId,
+          changeId,
+          (int) copyingShardCount,
+          reply -> receiveReport(shardId, call, reply.orElse(null)));
     } else {
       environment.sendStep(
           shardId,

@@ -40,7 +40,11 @@ public interface CoordinatorEnvironment {
 
   void sendStep(int shardId, Step step, Consumer<Optional<StepResult>> callback);
 
-  void requestReport(int shardId, String changeId, int buildingShardCount, Consumer<Optional<ShardReport>> callback);
+  void requestReport(
+      int shardId,
+      String changeId,
+      int buildingShardCount,
+      Consumer<Optional<ShardReport>> callback);
 
   /** Requests the descriptions of those of {@code partitionIds} that their owner can let move. */
   void requestOffers(

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class SlowHostDetector {
   /** Hosts measure themselves from this delay on, so that their samples precede a longer one. */
   private static final long SLOW_WRITE_MILLIS = 50;
+
   private static final long MEASUREMENT_MILLIS = 3_000;
 
   // The thresholds of a shard's score, which is the slow time less a fraction of the other time.
@@ -29,8 +30,8 @@ final class SlowHostDetector {
   private static final long MAX_SCORE = 30_000;
 
   /**
-   * A shorter delay is left to the table's latency budget. A suspension delays the whole change, and
-   * a switchover delays writes by seconds.
+   * A shorter delay is left to the table's latency budget. A suspension delays the whole change,
+   * and a switchover delays writes by seconds.
    */
   private static final long HARMFUL_WRITE_MILLIS = 200;
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hosts the machines of its replicas
  * @param processorCount that of its primary
+ * @param stolenShare the share of the requested processor time that its primary does not receive
  * @param writesPerSecond the rows that clients write, in all tables
  * @param partitionWrites the same for its busiest partitions, by id
  * @param availableBytes what bulk work may still write to the fullest of the hosts
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record BuildLoad(
     Set<String> hosts,
     int processorCount,
+    double stolenShare,
     double writesPerSecond,
     Map<Long, Double> partitionWrites,
     long availableBytes,

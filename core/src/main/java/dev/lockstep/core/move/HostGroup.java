@@ -1,5 +1,7 @@
 package dev.lockstep.core.move;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.model.BuildLoad;
 import dev.lockstep.core.model.PartitionPhase;
 import java.util.ArrayList;
@@ -112,6 +114,13 @@ final class HostGroup {
   /** Returns the processors of the smallest primary. */
   int getProcessorCount() {
     return loads.values().stream().mapToInt(BuildLoad::processorCount).min().orElse(1);
+  }
+
+  /** See {@link HostSpeed#computeSpeed}. The other primaries' hosts hold the shard's standbys. */
+  double computeSpeed(int shardId) {
+    return HostSpeed.computeSpeed(
+        requireNonNull(loads.get(shardId)).stolenShare(),
+        loads.values().stream().mapToDouble(BuildLoad::stolenShare).max().orElse(0));
   }
 
   int getTotalProcessorCount() {

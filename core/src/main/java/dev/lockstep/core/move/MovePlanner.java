@@ -147,8 +147,14 @@ public final class MovePlanner {
         List<ShardLoad> spacious = avoidFullTargets(candidates, load);
         ShardLoad target =
             isBusy
-                ? selectTarget(spacious, hostWrites, load.writesPerSecond())
-                : selectTarget(avoidBusyTargets(spacious, load), hostBytes, (double) load.bytes());
+                ? selectTarget(
+                    spacious,
+                    shard ->
+                        (getMaximum(hostWrites, shard) + load.writesPerSecond())
+                            / shard.getCapacity())
+                : selectTarget(
+                    avoidBusyTargets(avoidSlowTargets(spacious), load),
+                    shard -> computeWork(shard, load.bytes()));
         target
             .hosts()
             .forEach(
@@ -184,6 +190,12 @@ public final class MovePlanner {
         : spacious;
   }
 
+  private static List<ShardLoad> avoidSlowTargets(List<ShardLoad> candidates) {
+    List<ShardLoad> healthy =
+        candidates.stream().filter(shard -> shard.speed() >= HostSpeed.MIN_HEALTHY_SPEED).toList();
+    return healthy.isEmpty() ? candidates : healthy;
+  }
+
   /**
    * The hosts of a busy partition have the longest build, and then inherit its clients. Other
    * builds would slow the first, and leave their WAL and dirty pages to the second.
@@ -206,13 +218,10 @@ public final class MovePlanner {
    * Among the shards of equal hosts, a busy partition's target receives the fewest others: they
    * lengthen its swap.
    */
-  private ShardLoad selectTarget(
-      List<ShardLoad> candidates, Map<String, Double> hostLoads, double addedLoad) {
+  private ShardLoad selectTarget(List<ShardLoad> candidates, ToDoubleFunction<ShardLoad> cost) {
     return Collections.min(
         candidates,
-        Comparator.comparingDouble(
-                (ShardLoad shard) ->
-                    (getMaximum(hostLoads, shard) + addedLoad) / shard.processorCount())
+        Comparator.comparingDouble(cost)
             .thenComparingInt(shard -> moveCounts.getOrDefault(shard.shardId(), 0))
             .thenComparingDouble(ShardLoad::writesPerSecond));
   }
@@ -222,11 +231,11 @@ public final class MovePlanner {
     return targets.stream()
         .anyMatch(
             target ->
-                target.processorCount() >= source.processorCount()
-                    || !isBusy(source.writesPerSecond(), target.processorCount()));
+                HostSpeed.canReplace(target.getCapacity(), source.getCapacity())
+                    || !isBusy(source.writesPerSecond(), target.getCapacity()));
   }
 
-  static boolean isBusy(double writesPerSecond, int processorCount) {
+  static boolean isBusy(double writesPerSecond, double processorCount) {
     return writesPerSecond >= BUSY_WRITES_PER_PROCESSOR * processorCount;
   }
 

@@ -42,6 +42,12 @@ final class SchedulingRound {
   /** The owner of a partition with more writes is selected for its clients, not for its build. */
   private static final double BUSY_PARTITION_WRITES = MovePlanner.BUSY_WRITES_PER_PROCESSOR / 4;
 
+  /** A busy partition starts again only on a shard that is this many times as fast. */
+  private static final double MIN_RESTART_SPEEDUP = 2;
+
+  /** Each restart copies a growing partition again, while its clients pay for the capture. */
+  private static final int MAX_MOVES_PER_BUSY_PARTITION = 3;
+
   /** Allows for a wider new schema, and for sort files. */
   private static final double SPACE_RATIO = 1.5;
 
@@ -131,7 +137,47 @@ final class SchedulingRound {
         }
       }
     }
+    forecasts.forEach(
+        source -> source.getGroup().getBuilds().forEach(build -> replaceSlowTarget(source, build)));
     return List.copyOf(proposals);
+  }
+
+  /**
+   * A slow target may never catch up with a busy partition, and could not serve its clients. So
+   * that build starts again in any phase, also on another shard of the same hosts.
+   */
+  private void replaceSlowTarget(GroupForecast source, Build build) {
+    long partitionId = build.partitionId();
+    double speed = source.getGroup().computeSpeed(build.shardId());
+    if (speed >= HostSpeed.MIN_HEALTHY_SPEED
+        || !isBusy(build)
+        || !build.isRunning()
+        || !ownerIds.containsKey(partitionId)
+        || excludedPartitionIds.contains(partitionId)
+        || plan.moves().stream()
+                .filter(move -> move.partition().partitionId() == partitionId)
+                .count()
+            >= MAX_MOVES_PER_BUSY_PARTITION) {
+      return;
+    }
+    double minCapacity = MIN_RESTART_SPEEDUP * speed * source.getGroup().getProcessorCount();
+    forecasts.stream()
+        .filter(target -> target.equals(source) || canReceive(target, source, build))
+        .flatMap(target -> findTargetShard(target, build).stream())
+        .filter(shardId -> computeCapacity(shardId) >= minCapacity)
+        .max(Comparator.comparingDouble(this::computeCapacity))
+        .ifPresent(
+            shardId -> {
+              String reason =
+                  "the hosts of shard %d lose their processors to other machines"
+                      .formatted(build.shardId());
+              proposals.add(new Proposal(partitionId, build.shardId(), shardId, reason));
+            });
+  }
+
+  private double computeCapacity(int shardId) {
+    HostGroup group = requireNonNull(forecastsByShard.get(shardId)).getGroup();
+    return group.getProcessorCount() * group.computeSpeed(shardId);
   }
 
   private @Nullable String findEvacuationReason(
@@ -245,15 +291,21 @@ final class SchedulingRound {
       return Optional.empty();
     }
     return forecasts.stream()
-        .filter(target -> !target.equals(source) && !sourceGroups.contains(target))
-        .filter(target -> target.hasSpace(computeBytes(build)))
-        .filter(target -> canServe(target.getGroup(), source.getGroup(), build))
-        .filter(target -> findTargetShard(target, build).isPresent())
+        .filter(target -> canReceive(target, source, build))
         .min(Comparator.comparingDouble(target -> target.computeFinishWith(build)));
   }
 
+  private boolean canReceive(GroupForecast target, GroupForecast source, Build build) {
+    return !target.equals(source)
+        && !sourceGroups.contains(target)
+        && target.hasSpace(computeBytes(build))
+        && findTargetShard(target, build)
+            .filter(shardId -> canServe(target.getGroup(), shardId, build))
+            .isPresent();
+  }
+
   /** The target inherits the clients of a busy partition. */
-  private boolean canServe(HostGroup target, HostGroup source, Build build) {
+  private boolean canServe(HostGroup target, int shardId, Build build) {
     double writes = target.getWritesPerSecond();
     for (Build other : target.getBuilds()) {
       if (ownerIds.containsKey(other.partitionId())) {
@@ -262,15 +314,20 @@ final class SchedulingRound {
     }
     return target.getLoads().values().stream().allMatch(load -> load.obstacle() == null)
         && !MovePlanner.isBusy(writes, target.getProcessorCount())
-        && (!MovePlanner.isBusy(writes + getWrites(build), target.getProcessorCount())
-            || (target.getProcessorCount() >= source.getProcessorCount()
+        && (!MovePlanner.isBusy(writes + getWrites(build), computeCapacity(shardId))
+            || (HostSpeed.canReplace(
+                    computeCapacity(shardId),
+                    computeCapacity(ownerIds.getOrDefault(build.partitionId(), build.shardId())))
                 && writes <= MovePlanner.MAX_TARGET_WRITE_SHARE * getWrites(build)));
   }
 
   private Optional<Integer> findTargetShard(GroupForecast target, Build build) {
     return target.getGroup().getLoads().keySet().stream()
         .filter(shardId -> !refusedTargets.contains(Map.entry(build.partitionId(), shardId)))
-        .min(Comparator.comparing(shardId -> incomingCounts.getOrDefault(shardId, 0)));
+        .min(
+            Comparator.comparingDouble(
+                    (Integer shardId) -> isBusy(build) ? -computeCapacity(shardId) : 0)
+                .thenComparing(shardId -> incomingCounts.getOrDefault(shardId, 0)));
   }
 
   private void addMove(GroupForecast source, Build build, GroupForecast target, String reason) {

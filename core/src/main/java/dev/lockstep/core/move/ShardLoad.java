@@ -8,6 +8,7 @@ import java.util.Set;
  *
  * @param hosts the machines of its replicas
  * @param processorCount that of the smallest of them
+ * @param speed see {@link HostSpeed#computeSpeed}
  * @param bytes the size of its partitions of the changed table
  * @param availableBytes what the fullest of its hosts has left after the local builds, their WAL
  *     and the reserve
@@ -16,9 +17,14 @@ public record ShardLoad(
     int shardId,
     Set<String> hosts,
     int processorCount,
+    double speed,
     double writesPerSecond,
     long bytes,
     long availableBytes) {
+  double getCapacity() {
+    return processorCount * speed;
+  }
+
   boolean sharesHost(ShardLoad other) {
     return !Collections.disjoint(hosts, other.hosts);
   }

@@ -162,7 +162,8 @@ class ChangeDriverTest implements CoordinatorEnvironment {
 
   @Override
   public void sendStep(int shardId, Step step, Consumer<Optional<StepResult>> callback) {
-    requestReport( shardId, "change", 0, report -> callback.accept(report.map(StepResult.Applied::new)));
+    requestReport(
+        shardId, "change", 0, report -> callback.accept(report.map(StepResult.Applied::new)));
   }
 
   @Override
@@ -175,7 +176,11 @@ class ChangeDriverTest implements CoordinatorEnvironment {
   }
 
   @Override
-  public void requestReport( int shardId, String changeId, int buildingShardCount, Consumer<Optional<ShardReport>> callback) {
+  public void requestReport(
+      int shardId,
+      String changeId,
+      int buildingShardCount,
+      Consumer<Optional<ShardReport>> callback) {
     var partitions = Stream.ofNullable(partitionsByShard.get(shardId)).toList();
     var report = new ShardReport(shardId, changeId, phases[shardId], null, null, partitions, false);
     replies.add(() -> callback.accept(Optional.of(report)));

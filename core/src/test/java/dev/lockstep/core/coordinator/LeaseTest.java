@@ -221,7 +221,11 @@ class LeaseTest {
     }
 
     @Override
-    public void requestReport( int shardId, String changeId, int buildingShardCount, Consumer<Optional<ShardReport>> callback) {
+    public void requestReport(
+        int shardId,
+        String changeId,
+        int buildingShardCount,
+        Consumer<Optional<ShardReport>> callback) {
       throw new UnsupportedOperationException();
     }
 

@@ -48,6 +48,25 @@ class MovePlannerTest {
         .doesNotContain(0, 1, 2);
   }
 
+  @Test
+  void partitionsAvoidHostsThatLoseTheirProcessors() {
+    Map<Integer, Double> speeds = Map.of(3, 0.25, 6, 0.25, 7, 0.75, 8, 0.5);
+
+    List<Move> moves =
+        createPlanner(54_000, 8, Strategy.COPY, Long.MAX_VALUE, speeds)
+            .planMoves(createTable(createPartitions(6)), createLoads(6));
+
+    assertThat(moves).extracting(Move::targetShardId).startsWith(7).doesNotContain(3, 6);
+  }
+
+  @Test
+  void busyShardKeepsItsPartitionsIfEveryLargeTargetIsSlow() {
+    Map<Integer, Double> speeds = Map.of(6, 0.25, 7, 0.5, 8, 0.5);
+
+    assertThat(createPlanner(54_000, 8, Strategy.COPY, Long.MAX_VALUE, speeds).listSourceShardIds())
+        .isEmpty();
+  }
+
   /** Each partition needs 200 bytes on all hosts of its target. */
   @Test
   void hostsReceiveOnlyThePartitionsThatFitTheirDisks() {
@@ -71,6 +90,7 @@ class MovePlannerTest {
                             shardId,
                             Set.of("triple-" + shardId / 3),
                             shardId < 3 || shardId >= 117 ? 8 : 2,
+                            1,
                             shardId == 0 ? 54_000 : 10,
                             1_700,
                             Long.MAX_VALUE))
@@ -118,6 +138,16 @@ class MovePlannerTest {
 
   private static MovePlanner createPlanner(
       double firstShardWrites, int lastProcessorCount, Strategy strategy, long lastAvailableBytes) {
+    return createPlanner(
+        firstShardWrites, lastProcessorCount, strategy, lastAvailableBytes, Map.of());
+  }
+
+  private static MovePlanner createPlanner(
+      double firstShardWrites,
+      int lastProcessorCount,
+      Strategy strategy,
+      long lastAvailableBytes,
+      Map<Integer, Double> speeds) {
     List<Integer> processorCounts = List.of(8, 2, lastProcessorCount);
     return new MovePlanner(
         IntStream.range(0, 9)
@@ -127,6 +157,7 @@ class MovePlannerTest {
                         shardId,
                         Set.of("triple-" + shardId / 3),
                         processorCounts.get(shardId / 3),
+                        speeds.getOrDefault(shardId, 1.0),
                         shardId == 0 ? firstShardWrites : 10,
                         600,
                         shardId < 6 ? Long.MAX_VALUE : lastAvailableBytes))

@@ -15,6 +15,7 @@ import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.Topology;
+import dev.lockstep.core.move.HostSpeed;
 import dev.lockstep.core.move.MovePlanner;
 import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.core.move.ShardLoad;
@@ -28,10 +29,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Adds moves to the plan of a change, and has their sources check them. Nothing is modified. */
 record MovePreflight(RpcClient rpc, ShardClient shards) {
@@ -289,6 +292,13 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
                   .mapToInt(NodeHealth::processorCount)
                   .min()
                   .orElse(1),
+              HostSpeed.computeSpeed(
+                  getStolenShare(
+                      health, shards.getTopology().getShard(estimate.shardId()).primary()),
+                  replicas.stream()
+                      .mapToDouble(node -> getStolenShare(health, node.name()))
+                      .max()
+                      .orElse(0)),
               writeRates.getOrDefault(estimate.shardId(), 0.0),
               estimate.tableBytes(),
               replicas.stream()
@@ -297,6 +307,10 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
                   .orElseThrow()));
     }
     return loads;
+  }
+
+  private static double getStolenShare(Map<String, NodeHealth> health, @Nullable String nodeName) {
+    return Optional.ofNullable(nodeName).map(health::get).map(NodeHealth::stolenShare).orElse(0.0);
   }
 
   static long sumMovedBytes(ChangePlan plan, int shardId, List<PartitionLoad> loads) {

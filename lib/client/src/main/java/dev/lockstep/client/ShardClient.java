@@ -63,6 +63,11 @@ public final class ShardClient {
         .toList();
   }
 
+  /** Returns the topology of the latest call. */
+  Topology getTopology() {
+    return cache.getTopology();
+  }
+
   private String findPrimary(int shardId, boolean refresh) {
     Topology topology;
     try {

@@ -83,7 +83,9 @@ public final class ShardMethods {
 
   public record StepRequest(int shardId, Step step) {}
 
-  /** {@code buildingShardCount} shards have not finished the change's builds; 0 if it is unknown. */
+  /**
+   * {@code buildingShardCount} shards have not finished the change's builds; 0 if it is unknown.
+   */
   public record ReportRequest(int shardId, String changeId, @OptionalField int buildingShardCount) {
     public ReportRequest(int shardId, String changeId) {
       this(shardId, changeId, 0);

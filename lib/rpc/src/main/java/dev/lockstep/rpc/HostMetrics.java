@@ -1,5 +1,6 @@
 package dev.lockstep.rpc;
 
+import dev.lockstep.common.ProcessorTimes;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -9,13 +10,6 @@ import java.util.List;
 
 /** Linux's counters of a node's host, which are read at each scrape and omitted if unreadable. */
 final class HostMetrics {
-  /** The first columns of /proc/stat. */
-  private static final List<String> CPU_MODES =
-      List.of("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal");
-
-  /** USER_HZ, which is 100 on every supported architecture. */
-  private static final double TICKS_PER_SECOND = 100;
-
   private static final int SENT_BYTES_FIELD = 9;
 
   private HostMetrics() {}
@@ -45,14 +39,9 @@ final class HostMetrics {
   }
 
   private static void reportCpuTimes(GaugeWithCallback.Callback gauge) {
-    for (String line : readLines("/proc/stat")) {
-      if (line.startsWith("cpu ")) {
-        String[] fields = line.split("\\s+", -1);
-        for (int index = 0; index < CPU_MODES.size(); index++) {
-          gauge.call(Long.parseLong(fields[index + 1]) / TICKS_PER_SECOND, CPU_MODES.get(index));
-        }
-      }
-    }
+    ProcessorTimes.readTimes()
+        .secondsByMode()
+        .forEach((mode, seconds) -> gauge.call(seconds, mode));
   }
 
   private static void reportSentBytes(GaugeWithCallback.Callback gauge) {

@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.lockstep.common.Json;
 import dev.lockstep.common.Release;
+import dev.lockstep.common.StealMonitor;
 import dev.lockstep.core.metadata.MetadataSnapshot;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
@@ -21,6 +22,7 @@ public final class MonitoringServer implements AutoCloseable {
 
   /** Starts serving. Call it after {@code node}, the service of the node's role, has started. */
   public MonitoringServer(NodeContext context, AutoCloseable node) throws IOException {
+    StealMonitor.INSTANCE.startSampling();
     Supplier<NodeHealth> health =
         () ->
             new NodeHealth(
@@ -33,7 +35,8 @@ public final class MonitoringServer implements AutoCloseable {
                     : List.of(),
                 Runtime.getRuntime().availableProcessors(),
                 Release.VERSION,
-                MetadataSnapshot.FORMAT_VERSION);
+                MetadataSnapshot.FORMAT_VERSION,
+                StealMonitor.INSTANCE.getStolenShare());
     server = HttpServer.create(context.node().getBindAddress(context.node().getHttpPort()), 0);
     server.setExecutor(Thread::startVirtualThread);
     server.createContext(

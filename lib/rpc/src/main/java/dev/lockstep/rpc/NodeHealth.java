@@ -17,7 +17,8 @@ public record NodeHealth(
     @OptionalField List<BlockedOperation> blocked,
     @OptionalField int processorCount,
     @OptionalField @Nullable String version,
-    @OptionalField int metadataFormatVersion) {
+    @OptionalField int metadataFormatVersion,
+    @OptionalField double stolenShare) {
   /** The request is the name of the node. */
   public static final RpcMethod<String, NodeHealth> METHOD =
       new RpcMethod<>("GetHealth", String.class, NodeHealth.class, Set.of(NodeRole.values()));
@@ -46,6 +47,7 @@ public record NodeHealth(
         blocked.stream().map(BlockedOperation::redactFailure).toList(),
         processorCount,
         version,
-        metadataFormatVersion);
+        metadataFormatVersion,
+        stolenShare);
   }
 }

@@ -70,7 +70,11 @@ final class ThreadedEnvironment implements CoordinatorEnvironment {
   }
 
   @Override
-  public void requestReport( int shardId, String changeId, int buildingShardCount, Consumer<Optional<ShardReport>> callback) {
+  public void requestReport(
+      int shardId,
+      String changeId,
+      int buildingShardCount,
+      Consumer<Optional<ShardReport>> callback) {
     startCall(() -> transport.requestReport(shardId, changeId, buildingShardCount), callback);
   }
 

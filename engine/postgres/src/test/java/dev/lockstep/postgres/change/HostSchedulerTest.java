@@ -123,7 +123,8 @@ class HostSchedulerTest {
   @ParameterizedTest
   @CsvSource({"120, 1", "40, 1", "2, 8"})
   void lastShardsReceiveTheBudgetOfTheFinishedOnes(int buildingCount, int expectedWorkerCount) {
-    HostScheduler member = new HostScheduler(8, 120, MachineQueue.createUnshared(), clockNanos::get);
+    HostScheduler member =
+        new HostScheduler(8, 120, MachineQueue.createUnshared(), clockNanos::get);
     member.addMonitor(0, monitor);
     Demand demand = createDemand(new LatencyBudget(50_000, false, 500));
     BulkGrant grant = member.requestGrant(demand, true);

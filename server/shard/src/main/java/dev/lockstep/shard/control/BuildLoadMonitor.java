@@ -1,6 +1,7 @@
 package dev.lockstep.shard.control;
 
 import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.common.StealMonitor;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.BuildLoad;
 import dev.lockstep.core.model.Intent;
@@ -140,6 +141,7 @@ final class BuildLoadMonitor implements AutoCloseable {
     return new BuildLoad(
         hosts.get(),
         Runtime.getRuntime().availableProcessors(),
+        StealMonitor.INSTANCE.getStolenShare(),
         rates.values().stream().mapToDouble(Double::doubleValue).sum(),
         rates.entrySet().stream()
             .sorted(Map.Entry.<Long, Double>comparingByValue().reversed())

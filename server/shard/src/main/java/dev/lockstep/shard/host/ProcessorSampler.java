@@ -1,15 +1,12 @@
 package dev.lockstep.shard.host;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.lockstep.common.ProcessorTimes;
 import dev.lockstep.core.failover.HostLoad;
 import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.shard.isolation.ProcessSample;
 import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,8 +19,6 @@ import java.util.stream.Stream;
 final class ProcessorSampler {
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-
-  private static final long NANOS_PER_TICK = 10_000_000;
 
   private record Times(long runningNanos, long waitingNanos) {}
 
@@ -75,16 +70,8 @@ final class ProcessorSampler {
         processorCount, waitingThreads, runningThreads, usedCores, idleCores.summarize().getMin());
   }
 
-  /**
-   * Returns the time since boot in which the machine's processors were idle or waited for a disk.
-   */
   private static long readIdleNanos() {
-    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
-      String[] fields = lines.findFirst().orElseThrow().split(" +", -1);
-      return NANOS_PER_TICK * (Long.parseLong(fields[4]) + Long.parseLong(fields[5]));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    return (long) (1e9 * ProcessorTimes.readTimes().getIdleSeconds());
   }
 
   private static Times sumIncrease(Map<Integer, Times> previous, Map<Integer, Times> current) {

@@ -81,7 +81,11 @@ final class SimulatedCoordinator extends SimulatedNode implements CoordinatorEnv
   }
 
   @Override
-  public void requestReport( int shardId, String changeId, int buildingShardCount, Consumer<Optional<ShardReport>> callback) {
+  public void requestReport(
+      int shardId,
+      String changeId,
+      int buildingShardCount,
+      Consumer<Optional<ShardReport>> callback) {
     SimulatedShard shard = cluster.shards.get(shardId);
     cluster.network.call(
         this,

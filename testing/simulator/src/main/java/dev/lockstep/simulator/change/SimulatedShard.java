@@ -166,6 +166,7 @@ final class SimulatedShard extends SimulatedNode {
         Set.of(getName()),
         1,
         0,
+        0,
         Map.of(),
         Long.MAX_VALUE,
         1,

@@ -185,8 +185,8 @@ public final class SlowHostSimulation {
 
   private boolean runUntilSuspension() {
     return scheduler.runUntil(
-            () -> preferredHost.state.suspendsBulkWork(preferred.getMonotonicMillis()),
-            SUSPENSION_TIMEOUT_MILLIS);
+        () -> preferredHost.state.suspendsBulkWork(preferred.getMonotonicMillis()),
+        SUSPENSION_TIMEOUT_MILLIS);
   }
 
   private void awaitHandover(long timeoutMillis) {

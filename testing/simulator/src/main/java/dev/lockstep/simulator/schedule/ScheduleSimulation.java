@@ -212,7 +212,7 @@ public final class ScheduleSimulation {
         .withLoad(
             plan.moveRevision(),
             new BuildLoad(
-                hosts, setup.processorCount(), writes, Map.of(), Long.MAX_VALUE, 380, null));
+                hosts, setup.processorCount(), 0, writes, Map.of(), Long.MAX_VALUE, 380, null));
   }
 
   private void applyProposals(List<MoveScheduler.Proposal> proposals) {

@@ -300,10 +300,13 @@ public final class MoveTargetChange extends ForwardingChange {
         isBusiest(move));
   }
 
-  /** The submitted plan lists a source's busiest partition first. */
+  /** The submitted plan lists a source's busiest partition first, whichever target it has now. */
   private boolean isBusiest(Move move) {
-    return !move.isAdded()
-        && intent.plan().listOutgoingMoves(move.getSourceShardId()).indexOf(move) <= 0;
+    return intent.plan().moves().stream()
+        .filter(
+            planned -> !planned.isAdded() && planned.getSourceShardId() == move.getSourceShardId())
+        .limit(1)
+        .anyMatch(planned -> planned.partition().partitionId() == move.partition().partitionId());
   }
 
   private synchronized void stopBuildsExcept(List<Move> retained) {

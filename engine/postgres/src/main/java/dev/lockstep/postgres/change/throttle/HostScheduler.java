@@ -127,7 +127,9 @@ public final class HostScheduler {
 
   private void removeExpiredCounts() {
     long nowNanos = clock.getAsLong();
-    buildingShards.values().removeIf(shards -> nowNanos - shards.reportNanos() > ACTIVITY_TIMEOUT.toNanos());
+    buildingShards
+        .values()
+        .removeIf(shards -> nowNanos - shards.reportNanos() > ACTIVITY_TIMEOUT.toNanos());
   }
 
   /** Returns the write rate of the host's primaries in the last sample. */
@@ -178,7 +180,8 @@ public final class HostScheduler {
         buildingShards.isEmpty()
             ? shardCount
             : buildingShards.values().stream().mapToInt(BuildingShards::count).sum());
-    current.recordSample( elapsed,
+    current.recordSample(
+        elapsed,
         demands.stream()
             .map(Demand::controls)
             // A base backup has no budget, and must not tighten that of a change.

@@ -251,7 +251,10 @@ public final class LatencyController {
         PROPORTIONAL_SLOW_FRACTION * writeCount
             + (budget == null
                 ? 0
-                : EQUAL_SLOW_FRACTION * equalShareRatio * budget.meanWritesPerSecond() * shardSeconds);
+                : EQUAL_SLOW_FRACTION
+                    * equalShareRatio
+                    * budget.meanWritesPerSecond()
+                    * shardSeconds);
     return budget != null && budget.explicit()
         ? allowedCount
         : Math.max(allowedCount, MIN_SLOW_WRITES_PER_SECOND / shardCount * shardSeconds);
