@@ -15,6 +15,7 @@ import dev.lockstep.cli.change.ControlCommand;
 import dev.lockstep.cli.change.HistoryCommand;
 import dev.lockstep.cli.change.MoveCommand;
 import dev.lockstep.cli.change.RebalanceCommand;
+import dev.lockstep.cli.change.RepackCommand;
 import dev.lockstep.cli.change.RevertCommand;
 import dev.lockstep.cli.change.StatusCommand;
 import dev.lockstep.cli.change.WaitCommand;
@@ -56,6 +57,7 @@ public final class Main {
           MoveCommand.class,
           RebalanceCommand.class,
           PartitionsCommand.class,
+          RepackCommand.class,
           StatusCommand.class,
           WaitCommand.class,
           HistoryCommand.class,

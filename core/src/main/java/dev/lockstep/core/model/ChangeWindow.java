@@ -10,6 +10,9 @@ package dev.lockstep.core.model;
  * @param openedAtClockMillis the quorum clock when the window last opened, or 0
  */
 public record ChangeWindow(String start, String end, boolean closed, long openedAtClockMillis) {
+  /** The session setting that gives a window to the changes of a gateway's client. */
+  public static final String SETTING = "lockstep.window";
+
   private static final long DAY_MILLIS = 24 * 60 * 60_000L;
 
   public ChangeWindow {

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -82,6 +83,7 @@ public final class ChangeClient {
           "a change cannot be retained while a node runs an earlier release",
           "Upgrade every node first.");
     }
+    checkOptions(request.options());
     List<ChangePreview> previews = preflight.previewMembers(members, request);
     checkDistinctIndexNames(previews);
     return previews;
@@ -232,6 +234,7 @@ public final class ChangeClient {
           null);
     }
     checkNoRunningChange(table);
+    checkOptions(options);
     ChangePreview preview = preflight.previewMove(table, partition, targetShardId);
     checkDiskSpace(preview);
     ChangePlan plan = preview.plan();
@@ -245,6 +248,41 @@ public final class ChangeClient {
             options,
             System.currentTimeMillis()),
         DEFAULT_QUORUM_TIMEOUT);
+  }
+
+  /** Like {@link #submitChange}, for a change that only rebuilds partitions. */
+  public Change submitRepack(RepackRequest request, Runnable beforeSubmit)
+      throws InterruptedException {
+    List<String> statements = List.of(request.describeRequest());
+    ChangeCommand submission =
+        findRepeatedSubmission(
+                new ChangeRequest(request.changeId(), statements, Map.of(), request.options()))
+            .orElse(null);
+    if (submission == null) {
+      checkReleases("a repack");
+      Table table = request.resolveTable(cache.refreshCatalog());
+      checkNoRunningChange(table);
+      ChangePreview preview = preflight.previewRepack(table, request.createPlan(table));
+      submission =
+          prepareSubmission(
+              request.changeId(), statements, request.options(), List.of(preview), null);
+    }
+    beforeSubmit.run();
+    return submitPreparedChange(submission);
+  }
+
+  private void checkOptions(ChangeOptions options) throws InterruptedException {
+    if (options.requiresCurrentRelease()) {
+      checkReleases("a window or a notification");
+    }
+  }
+
+  private void checkReleases(String feature) throws InterruptedException {
+    if (preflight.shards().hasOutdatedNode(NodeHealth::supportsGroups)) {
+      throw SqlException.createUnsupported(
+          feature + " is not supported while a node runs an earlier release",
+          "Upgrade every node first.");
+    }
   }
 
   private List<Change> listRunningChanges() {

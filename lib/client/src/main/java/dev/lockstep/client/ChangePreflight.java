@@ -141,6 +141,11 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
     }
   }
 
+  ChangePreview previewRepack(Table table, ChangePlan plan) throws InterruptedException {
+    Topology topology = cache.refreshTopology();
+    return estimateChange(table, plan, topology, topology.listMemberIds(), Relocation.NEVER);
+  }
+
   /** Plans a change that only moves {@code partition}, with the space that its target needs. */
   ChangePreview previewMove(Table table, Partition partition, int targetShardId)
       throws InterruptedException {

@@ -1,7 +1,9 @@
 package dev.lockstep.coordinator;
 
 import dev.lockstep.client.CoordinatorMethods;
+import dev.lockstep.client.MetadataClient;
 import dev.lockstep.coordinator.failover.FailoverDriver;
+import dev.lockstep.coordinator.notification.Notifier;
 import dev.lockstep.coordinator.policy.PolicyDriver;
 import dev.lockstep.core.coordinator.Coordinator;
 import dev.lockstep.core.model.ChangeProgress;
@@ -30,6 +32,7 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
   private final NodeContext context;
   private final ReachabilityMonitor reachability;
   private final PolicyDriver policies;
+  private final Notifier notifier;
   private volatile @Nullable FailoverDriver failover;
   private volatile long heldEpoch;
 
@@ -43,6 +46,8 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
     reachability =
         new ReachabilityMonitor(
             context, this::isCutOffHolder, this::resignLease, this::setRenewalsDelayed);
+    notifier =
+        new Notifier(new MetadataClient(context.cluster(), context.rpcClient()), this::isLeader);
   }
 
   /** Starts a candidate and registers {@link CoordinatorMethods}. */
@@ -58,6 +63,7 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
     node.thread.start();
     node.reachability.start();
     node.policies.start();
+    node.notifier.start();
     return node;
   }
 
@@ -68,6 +74,7 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
 
   @Override
   public void close() {
+    notifier.close();
     reachability.close();
     policies.close();
     thread.interrupt();

@@ -43,6 +43,9 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--added-moves", description = "Also add moves to running changes.")
   boolean addedMoves;
 
+  @Option(names = "--maintenance", description = "Simulate repacks and windows.")
+  boolean maintenance;
+
   @Option(names = "--groups", description = "Simulate changes of several tables.")
   boolean groups;
 
@@ -81,6 +84,8 @@ public final class SimulatorMain implements Callable<Integer> {
       return scheduler -> ChangeSimulation.runWithAddedMoves(scheduler, shardCount);
     } else if (slowHosts) {
       return SlowHostSimulation::run;
+    } else if (maintenance) {
+      return scheduler -> ChangeSimulation.runWithMaintenance(scheduler, shardCount);
     } else if (groups) {
       return scheduler -> ChangeSimulation.runWithGroups(scheduler, shardCount);
     }

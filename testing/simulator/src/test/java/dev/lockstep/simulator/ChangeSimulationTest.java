@@ -72,6 +72,18 @@ class ChangeSimulationTest {
   }
 
   @Test
+  void promisesHoldWithRepacksAndWindows() {
+    SeedRunner.Summary summary =
+        SeedRunner.runSeeds(
+            1, 1_000, scheduler -> ChangeSimulation.runWithMaintenance(scheduler, 4));
+    assertThat(summary.failures())
+        .as("replay with bin/simulate --maintenance --trace --seed SEED")
+        .isEmpty();
+    assertThat(summary.counters())
+        .containsKeys("repack COMMITTED", "repack ABORTED", "COMMITTED after a closed window");
+  }
+
+  @Test
   void promisesHoldAcrossTheTablesOfAGroup() {
     SeedRunner.Summary summary =
         SeedRunner.runSeeds(1, 2_000, scheduler -> ChangeSimulation.runWithGroups(scheduler, 4));

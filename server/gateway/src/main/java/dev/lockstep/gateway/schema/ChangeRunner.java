@@ -8,7 +8,9 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.CatalogEdit;
+import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangeWindow;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.SqlException;
@@ -16,6 +18,7 @@ import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.StatementSplitter;
 import dev.lockstep.wire.PostgresException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +42,7 @@ record ChangeRunner(Session session) {
                   changeId,
                   listTexts(statements),
                   session.getSessionSettings().getDdlValues(),
-                  ChangeOptions.DEFAULT),
+                  createOptions()),
               edit);
     } catch (MetadataUnavailableException failure) {
       status = ChangeStatus.ofUnknown(changeId, failure);
@@ -60,6 +63,31 @@ record ChangeRunner(Session session) {
               "change " + changeId + " aborted: " + status.reason(),
               null);
       case RUNNING, UNKNOWN -> throw createUnknownOutcome(changeId, status.reason());
+    }
+  }
+
+  /**
+   * No SQL client may make a coordinator post to a URL, so only the command line has that option.
+   */
+  private ChangeOptions createOptions() {
+    Map<String, String> settings = session.getSessionSettings().getDdlValues();
+    if (!settings.getOrDefault("lockstep.notify", "").isEmpty()) {
+      throw SqlException.createUnsupported(
+          "lockstep.notify cannot be set through a gateway", "Use lockstep alter --notify URL.");
+    }
+    String hours = settings.getOrDefault(ChangeWindow.SETTING, "");
+    if (hours.isEmpty()) {
+      return ChangeOptions.DEFAULT;
+    }
+    try {
+      ChangeWindow window =
+          ChangeWindow.parseWindow(hours).advanceTo(System.currentTimeMillis(), 0);
+      return ChangeOptions.DEFAULT.withControls(ChangeControls.DEFAULT.withWindow(window));
+    } catch (IllegalArgumentException failure) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          ChangeWindow.SETTING + ": " + failure.getMessage(),
+          null);
     }
   }
 

@@ -70,6 +70,22 @@ public final class ChangeSimulation {
     }
   }
 
+  /** Like {@link #run}, with repacks and windows, beside moves in half of the runs. */
+  public static void runWithMaintenance(Scheduler scheduler, int shardCount) {
+    ChangeSimulation simulation = new ChangeSimulation(scheduler, shardCount);
+    simulation.cluster.submitsMaintenance = true;
+    simulation.cluster.movesPartitions = scheduler.drawBoolean(0.5);
+    runPhases(simulation);
+    for (Change change : simulation.cluster.checker.getMetadata().changes()) {
+      if (change.plan().repack() != null) {
+        scheduler.incrementCounter("repack " + change.state());
+      }
+      if (change.events().stream().anyMatch(event -> event.detail().endsWith("UTC closed"))) {
+        scheduler.incrementCounter(change.state() + " after a closed window");
+      }
+    }
+  }
+
   private static void runPhases(ChangeSimulation simulation) {
     simulation.runWithFaults();
     simulation.checkFinalAnswers();
@@ -88,6 +104,7 @@ public final class ChangeSimulation {
     scheduler.runFor(3_000L + scheduler.drawInt(22_000));
     faults.stop();
     operator.crash();
+    cluster.tickTimestampMillis = 0;
     // A delayed operator request could pause or submit a change during the liveness checks.
     cluster.metadata.setWriteFault(
         command ->

@@ -99,6 +99,16 @@ final class PromiseChecker {
           "P1: the partition set changed during the vote",
           change);
     }
+    for (Table table : current.catalog().tables()) {
+      checkInvariant(
+          current.changes().stream()
+              .noneMatch(
+                  change ->
+                      change.plan().repack() != null
+                          && change.targetVersion() == table.schemaVersion()),
+          "a repack published a schema version",
+          table);
+    }
     current
         .activeChanges()
         .forEach(active -> intentShardIds.put(active.change().changeId(), active.intentShardIds()));
@@ -186,10 +196,25 @@ final class PromiseChecker {
             change);
       }
     }
-    if (change.state() == ChangeState.COMMITTED) {
+    checkWindow(previous, change);
+    if (change.state() == ChangeState.COMMITTED && change.plan().repack() == null) {
       reportedVersion = Math.max(reportedVersion, change.targetVersion());
       reportedVersions.merge(change.tableId(), change.targetVersion(), Math::max);
     }
+  }
+
+  private static void checkWindow(Change previous, Change change) {
+    checkInvariant(
+        !change.controls().waitsForWindow()
+            || (change.phase() != ChangePhase.VOTING && !change.hasOutcome(Outcome.COMMIT)),
+        "a vote opened outside the window",
+        change);
+    checkInvariant(
+        !previous.controls().waitsForWindow()
+            || previous.decision() != null
+            || !String.valueOf(change.reason()).contains("had no reachable primary"),
+        "the shard timeout aborted a change that waited for its window",
+        change);
   }
 
   void checkAppliedStep(int shardId, Step step, long minimumEpoch) {

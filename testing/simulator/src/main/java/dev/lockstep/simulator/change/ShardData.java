@@ -158,14 +158,14 @@ record ShardData(
     return withTable(change.tableId(), new TableData(table.schemaVersion(), liveRows, partitions));
   }
 
-  ShardData applyOperation(
-      Operation operation, long targetVersion, int voteAttempt, int moveRevision) {
+  ShardData applyOperation(Operation operation, Change change, int voteAttempt, int moveRevision) {
     ShardAction action = operation.action();
     TableData table = getTable(operation.tableId());
     Marker marker = getMarker(operation.changeId());
     ShardData base =
-        action == ShardAction.SWAP
-            ? withTable(operation.tableId(), table.withRows(targetVersion, marker.shadowRows()))
+        action == ShardAction.SWAP && change.plan().publishesVersion()
+            ? withTable(
+                operation.tableId(), table.withRows(change.targetVersion(), marker.shadowRows()))
             : this;
     return base.withMarker(
         operation.changeId(),

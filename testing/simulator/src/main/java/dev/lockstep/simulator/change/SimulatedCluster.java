@@ -42,6 +42,12 @@ final class SimulatedCluster {
   /** Whether the operator also submits changes of both tables. */
   boolean submitsGroups;
 
+  /** Whether the operator also submits repacks, and changes that have a window. */
+  boolean submitsMaintenance;
+
+  /** The timestamp of the metadata's ticks. The window of each change contains 0. */
+  long tickTimestampMillis;
+
   /** For a change that must abort, the shard with a row that violates its schema. */
   final Map<String, Integer> invalidRowShardIds = new HashMap<>();
 

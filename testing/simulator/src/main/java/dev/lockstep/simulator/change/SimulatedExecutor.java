@@ -246,8 +246,7 @@ final class SimulatedExecutor {
     cluster.scheduler.recordEvent(operation.action().name(), shardId, operation.changeId());
     cluster.checker.checkAction(shardId, operation.action(), operation.changeId(), data);
     Change change = cluster.checker.getChange(operation.changeId());
-    ShardData updated =
-        data.applyOperation(operation, change.targetVersion(), voteAttempt, moveRevision);
+    ShardData updated = data.applyOperation(operation, change, voteAttempt, moveRevision);
     shard.commitData(
         switch (operation.action()) {
           case HAND_OFF, CLOSE_VOTE -> data;

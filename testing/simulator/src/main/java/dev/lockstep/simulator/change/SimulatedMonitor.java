@@ -63,7 +63,9 @@ final class SimulatedMonitor extends SimulatedNode {
     long nowMillis = getMonotonicMillis();
     planner.observeView(current, nowMillis);
     TimerCommand.QuorumTick tick =
-        isLeader() ? planner.planTick(current, nowMillis, 0).orElse(null) : null;
+        isLeader()
+            ? planner.planTick(current, nowMillis, cluster.tickTimestampMillis).orElse(null)
+            : null;
     if (tick == null) {
       scheduleRead();
       return;

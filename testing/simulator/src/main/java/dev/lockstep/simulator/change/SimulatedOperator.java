@@ -13,9 +13,11 @@ import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.ChangeWindow;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.RecoveryPolicy;
+import dev.lockstep.core.model.Repack;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.move.PartitionLoad;
@@ -27,6 +29,9 @@ import java.util.stream.IntStream;
 
 /** A client that submits changes, asks for their status, controls them and modifies partitions. */
 final class SimulatedOperator extends SimulatedNode {
+  private static final ChangeWindow WINDOW = ChangeWindow.parseWindow("00:00-01:00");
+  private static final long CLOSED_WINDOW_MILLIS = 2 * 3_600_000;
+
   private final SimulatedCluster cluster;
   private int changeCount;
   private int requestCount;
@@ -55,6 +60,9 @@ final class SimulatedOperator extends SimulatedNode {
     }
     if (cluster.addsMoves && !table.partitions().isEmpty()) {
       reassignPartition(table);
+    }
+    if (cluster.submitsMaintenance && scheduler.drawBoolean(0.15)) {
+      cluster.tickTimestampMillis = scheduler.drawBoolean(0.4) ? CLOSED_WINDOW_MILLIS : 0;
     }
     Command command =
         switch (scheduler.drawInt(6)) {
@@ -142,6 +150,9 @@ final class SimulatedOperator extends SimulatedNode {
   }
 
   private ChangePlan drawPlan(Table table) {
+    if (cluster.submitsMaintenance && scheduler.drawBoolean(0.5)) {
+      return ChangePlan.ofRepack("REPACK", table.schema(), new Repack(List.of()));
+    }
     return cluster.movesPartitions
         ? ChangePlan.EMPTY.withMoves(
             cluster.addsMoves && scheduler.drawBoolean(0.5) ? List.of() : drawMoves(table),
@@ -162,6 +173,9 @@ final class SimulatedOperator extends SimulatedNode {
       if (scheduler.drawBoolean(0.1)) {
         cluster.invalidRowShardIds.put(changeId, scheduler.drawInt(cluster.shards.size()));
       }
+    }
+    if (cluster.submitsMaintenance && scheduler.drawBoolean(0.5)) {
+      options = options.withControls(options.controls().withWindow(WINDOW));
     }
     return new ChangeCommand.Submit(
         changeId, table.tableId(), table.schemaVersion(), drawPlan(table), options, 0);

@@ -6,6 +6,7 @@ import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.MoveSummary;
+import dev.lockstep.client.RepackRequest;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.model.Change;
@@ -15,6 +16,7 @@ import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Strategy;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.testkit.history.ChangeReply;
 import dev.lockstep.testkit.history.ChangeReply.Scenario;
@@ -218,9 +220,11 @@ final class ChangeOperator {
           change,
           () ->
               client.describeChange(
-                  scenario == Scenario.MOVE
-                      ? submitMove(change, options)
-                      : submitDdl(change, options)));
+                  switch (scenario) {
+                    case MOVE -> submitMove(change, options);
+                    case REPACK -> submitRepack(change, options);
+                    default -> submitDdl(change, options);
+                  }));
       accepted.add(change);
       return true;
     } catch (SqlException refusal) {
@@ -268,6 +272,15 @@ final class ChangeOperator {
     return client.submitMove(change.getId(), partition.name(), targetShardId, options, () -> {});
   }
 
+  /** Every other repack takes only the newest partition. */
+  private Change submitRepack(Submission change, ChangeOptions options)
+      throws InterruptedException {
+    Table table = catalog.refreshCatalog().tables().getFirst();
+    String partitionName = random.nextBoolean() ? table.partitions().getLast().name() : null;
+    return client.submitRepack(
+        new RepackRequest(change.getId(), table.name(), partitionName, options), () -> {});
+  }
+
   private void sendControl(Submission change, ChangeCommand command) throws InterruptedException {
     try {
       repeatRequest(
@@ -279,7 +292,7 @@ final class ChangeOperator {
 
   private ChangeReply finishChange(Submission change) throws InterruptedException {
     ChangeReply outcome = waitForOutcome(change);
-    if (outcome.state() == State.COMMITTED && change.scenario() != Scenario.MOVE) {
+    if (outcome.state() == State.COMMITTED && change.scenario().altersSchema()) {
       committedNumber = change.number();
     }
     log.accept(

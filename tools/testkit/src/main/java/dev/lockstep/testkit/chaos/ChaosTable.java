@@ -109,7 +109,8 @@ final class ChaosTable {
           case INVALID -> "DEFAULT " + number + ", ADD CHECK (id <> 0)";
           case NO_REWRITE, CANCELLED, COMPETING -> constant;
           case SHARD_LOST, VOTE_LOST -> number % 2 == 0 ? generated : constant;
-          case MOVE -> throw new IllegalArgumentException("scenario MOVE has no statements");
+          case MOVE, REPACK ->
+              throw new IllegalArgumentException("scenario " + scenario + " has no statements");
         };
     return StatementSplitter.splitStatements(
         String.join(

@@ -36,10 +36,16 @@ public record ChangeReply(
     COMPETING,
     /** Moves one partition, and leaves the schema as it is. */
     MOVE,
+    /** Rebuilds the table or one partition, and leaves the schema as it is. */
+    REPACK,
     /** Postpones the cutover, and removes a shard until the change has ended. */
     SHARD_LOST,
     /** As SHARD_LOST, but requests the cutover before the coordinator has noticed the loss. */
     VOTE_LOST;
+
+    public boolean altersSchema() {
+      return this != MOVE && this != REPACK;
+    }
 
     public boolean losesShard() {
       return this == SHARD_LOST || this == VOTE_LOST;

@@ -208,7 +208,7 @@ record DecisionCheck(History history, List<Violation> violations) {
           case INVALID -> reason.contains("check constraint");
           case CANCELLED -> reason.contains("cancelled");
           case COMPETING -> reason.startsWith(SqlState.OBJECT_IN_USE);
-          case REWRITE, NO_REWRITE, POSTPONED, MOVE, SHARD_LOST, VOTE_LOST -> false;
+          case REWRITE, NO_REWRITE, POSTPONED, MOVE, REPACK, SHARD_LOST, VOTE_LOST -> false;
         };
     boolean interrupted = outcome.isInterruptedVoteTimeout() && hasQuorumLossBefore(outcome);
     if (!intended

@@ -60,9 +60,7 @@ public record History(
   }
 
   List<ChangeReply> listSchemaCommits() {
-    return listCommits().stream()
-        .filter(reply -> reply.scenario() != ChangeReply.Scenario.MOVE)
-        .toList();
+    return listCommits().stream().filter(reply -> reply.scenario().altersSchema()).toList();
   }
 
   List<ChangeReply> listCommits() {

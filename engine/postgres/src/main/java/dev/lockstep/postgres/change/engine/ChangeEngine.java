@@ -5,6 +5,7 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.ObjectDifference;
+import dev.lockstep.core.model.Repack;
 import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
@@ -32,6 +33,7 @@ import dev.lockstep.postgres.change.move.PlacementChange;
 import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.NewDependencies;
+import dev.lockstep.postgres.change.repack.RepackChange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -103,7 +105,10 @@ public final class ChangeEngine {
    */
   public ShardEstimate estimateChange(int shardId, TableLayout layout, ChangePlan plan)
       throws SQLException, InterruptedException {
-    if (plan.statements().isEmpty()) {
+    Repack repack = plan.repack();
+    if (repack != null) {
+      return RepackChange.estimateRepack(environment, shardId, layout, repack);
+    } else if (plan.statements().isEmpty()) {
       return ChangeEstimator.estimateTarget(environment, shardId);
     }
     // Each uses its own empty copy. A failed check takes precedence over a failed estimate.
@@ -131,7 +136,9 @@ public final class ChangeEngine {
     TableLayout layout = getLayout(intent, adoptedNamespace);
     SessionSettings settings = new SessionSettings(intent.plan().settings());
     ChangeConnections connections = new ChangeConnections(environment, layout, settings);
-    if (intent.plan().statements().isEmpty()) {
+    if (intent.plan().repack() != null) {
+      return new RepackChange(environment, intent, layout, connections);
+    } else if (intent.plan().statements().isEmpty()) {
       PlacementChange placement = new PlacementChange(intent, layout, connections);
       return intent.plan().isSource(intent.shardId())
           ? new MoveSourceChange(placement, environment, intent, layout, connections)

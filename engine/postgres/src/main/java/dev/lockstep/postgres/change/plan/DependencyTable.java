@@ -47,6 +47,9 @@ public record DependencyTable(TableLayout layout, ChangePlan plan, String namesp
       """;
 
   public void createTable(Connection connection) throws SQLException {
+    if (plan.statements().isEmpty()) {
+      return;
+    }
     if (Jdbc.queryOne(
         connection,
         "SELECT to_regnamespace(?) IS NOT NULL",

@@ -104,7 +104,9 @@ public final class ShadowHierarchy {
         ShadowDdl.applyStatements(
             connection,
             layout,
-            DdlStatement.parseStatements(plan.statements(), layout),
+            plan.statements().isEmpty()
+                ? List.of()
+                : DdlStatement.parseStatements(plan.statements(), layout),
             PlanConstants.readFromPlan(plan),
             ReservedNames.readFrom(plan.constants()));
 
