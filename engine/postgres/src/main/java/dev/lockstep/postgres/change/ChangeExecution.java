@@ -46,6 +46,11 @@ public interface ChangeExecution extends AutoCloseable {
    */
   default void startMoves(ChangePlan storedPlan) {}
 
+  /** Returns this change or the outermost of its delegates that is a {@code type}. */
+  default <T> Optional<T> findLayer(Class<T> type) {
+    return Optional.of(this).filter(type::isInstance).map(type::cast);
+  }
+
   BuildProgress getProgress();
 
   /** Returns the disk space that the end of this reverse change would free. Never blocks. */

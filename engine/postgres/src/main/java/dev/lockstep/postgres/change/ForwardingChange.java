@@ -10,6 +10,11 @@ public abstract class ForwardingChange implements ChangeExecution {
   public abstract ChangeExecution getDelegate();
 
   @Override
+  public <T> Optional<T> findLayer(Class<T> type) {
+    return ChangeExecution.super.findLayer(type).or(() -> getDelegate().findLayer(type));
+  }
+
+  @Override
   public void begin(TransactionHook hook) throws SQLException, InterruptedException {
     getDelegate().begin(hook);
   }

@@ -135,11 +135,16 @@ public record ShadowGuard(TableLayout layout) {
   }
 
   private String buildTrigger(String table) {
+    return buildTrigger(layout, table, getFunction());
+  }
+
+  /** Returns the statements that make {@code function} guard the writes to {@code table}. */
+  public static String buildTrigger(TableLayout layout, String table, String function) {
     return """
     CREATE OR REPLACE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s EXECUTE FUNCTION %3$s();
     ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER %1$s
     """
-        .formatted(quoteIdentifier(getTriggerName()), table, getFunction());
+        .formatted(quoteIdentifier(new ShadowGuard(layout).getTriggerName()), table, function);
   }
 
   private String buildSignature(String nameExpression) {

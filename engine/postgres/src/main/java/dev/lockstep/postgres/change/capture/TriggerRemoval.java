@@ -24,7 +24,7 @@ public final class TriggerRemoval {
       """
       SELECT string_agg(format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), ';'),
         tgrelid::regclass::text
-      FROM pg_trigger WHERE starts_with(tgname, ?) GROUP BY tgrelid
+      FROM pg_trigger WHERE starts_with(tgname, ?) AND tgparentid = 0 GROUP BY tgrelid
       """;
 
   /** A transaction that waits for a lost shard lasts 30 s, so the triggers stay for a minute. */

@@ -110,7 +110,7 @@ public final class ChangeCleanup {
               .map(checkpoint -> checkpoint.tables().oid())
               .collect(Collectors.toSet()),
           movedNames);
-      dropRetiredPartitions(!movedNames.isEmpty());
+      dropLargePartitions(layout.retiredNamespace(), !movedNames.isEmpty());
       dropNamespace(layout.retiredNamespace(), _ -> {});
       dropLocatorIndexes();
       new ForeignKeyValidation(layout, connections).validateKeys();
@@ -172,14 +172,14 @@ public final class ChangeCleanup {
   }
 
   /**
-   * Drops each large retired partition in its own transaction, because a commit frees all of its
+   * Drops each large partition in its own transaction, because a commit frees all of its
    * files at once, on the primary and in the replay of each standby.
    */
-  private void dropRetiredPartitions(boolean followsMoves)
+  public void dropLargePartitions(String namespaceName, boolean followsMoves)
       throws SQLException, InterruptedException {
     long pauseNanos = followsMoves ? HANDOFF_RECOVERY_TIME.toNanos() : 0;
     int pauseRatio = followsMoves ? HANDOFF_PAUSE_TO_DROP_RATIO : PAUSE_TO_DROP_RATIO;
-    String namespace = quoteIdentifier(layout.retiredNamespace());
+    String namespace = quoteIdentifier(namespaceName);
     for (String table :
         connections.callWithConnection(
             connection ->

@@ -12,16 +12,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 
 /**
- * Refuses the writes to moving partitions that bypass the table's gate, from a handoff to the end
+ * Refuses the writes that bypass the table's gate, from a handoff to the end
  * of its vote. Every method runs in the caller's transaction.
  */
-record DirectWriteFence(TableLayout layout) {
-  private static final String REFUSAL_BODY =
-      "BEGIN RAISE EXCEPTION 'cannot write to \"%\": it is moving to another shard', TG_TABLE_NAME"
-          + " USING ERRCODE = '55006'; END";
-
+public record DirectWriteFence(TableLayout layout) {
   /** Returns the statements that create the trigger. {@link #allowWrites} must precede them. */
-  String buildTriggerScript(PartitionTables partition) {
+  public String buildTriggerScript(String table) {
     return """
     CREATE OR REPLACE TRIGGER %1$s AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW
       WHEN (SESSION_USER IN (%3$s, %4$s)) EXECUTE FUNCTION %5$s();
@@ -29,7 +25,7 @@ record DirectWriteFence(TableLayout layout) {
     """
         .formatted(
             quoteIdentifier(layout.getTemporaryName("direct_writes")),
-            partition.getLiveTable(),
+            table,
             quoteLiteral(PostgresRole.AGENT.getRoleName()),
             quoteLiteral(PostgresRole.ADMIN.getRoleName()),
             getFunction());
@@ -39,11 +35,11 @@ record DirectWriteFence(TableLayout layout) {
    * The caller must block the writers at its commit. They see the new body when they acquire their
    * lock.
    */
-  void refuseWrites(Connection connection) throws SQLException {
-    Jdbc.execute(connection, CaptureTriggers.buildFunction(getFunction(), "", REFUSAL_BODY));
+  public void refuseWrites(Connection connection, String reason) throws SQLException {
+    Jdbc.execute(connection, CaptureTriggers.buildFunction(getFunction(), "", "BEGIN RAISE EXCEPTION 'cannot write to \"%%\": %s', TG_TABLE_NAME USING ERRCODE = '55006'; END".formatted(reason)));
   }
 
-  void allowWrites(Connection connection) throws SQLException {
+  public void allowWrites(Connection connection) throws SQLException {
     Jdbc.execute(
         connection, CaptureTriggers.buildFunction(getFunction(), "", CaptureTriggers.EMPTY_BODY));
   }

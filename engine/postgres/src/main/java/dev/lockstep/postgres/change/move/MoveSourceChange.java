@@ -42,7 +42,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Captures the writes to the partitions that move to other shards, for their targets. The local
  * change omits them, and its swap retires them.
  */
-public final class MoveSourceChange extends ForwardingChange {
+public final class MoveSourceChange extends ForwardingChange implements SourceChange {
 
   /** Leaves half of the handoff's time to the drain, even if a reader has just begun. */
   private static final LockPolicy READER_POLICY =
@@ -119,17 +119,14 @@ public final class MoveSourceChange extends ForwardingChange {
     }
   }
 
-  /**
-   * Closes {@code gate} and the {@link DirectWriteFence}, and returns once every write transaction
-   * has ended.
-   */
+  @Override
   public void stopWriters(SwapGate gate) throws SQLException, InterruptedException {
     locks.runTransaction(
         new WriterLocks.LockedTransaction(
             layout.getLiveTable(),
             detaches() ? "ACCESS EXCLUSIVE" : "SHARE",
             Durability.ASYNCHRONOUS,
-            fence::refuseWrites,
+            connection -> fence.refuseWrites(connection, "it is moving to another shard"),
             this::checkCapture,
             _ -> {}),
         detaches() ? READER_POLICY : LockPolicy.terminateAfter(Duration.ZERO),
@@ -141,12 +138,9 @@ public final class MoveSourceChange extends ForwardingChange {
     return local instanceof PlacementChange || local.excludesReaders();
   }
 
-  /** Identifies this run of the server, from which the targets must drain. */
+  @Override
   public String readServerRun() throws SQLException, InterruptedException {
-    return connections.callWithConnection(
-        connection ->
-            Jdbc.queryOne(
-                connection, "SELECT " + SourcePartition.SERVER_RUN, row -> row.getString(1)));
+    return SourceChange.readServerRun(connections);
   }
 
   private void checkCapture(Connection connection) throws SQLException {
@@ -236,7 +230,7 @@ public final class MoveSourceChange extends ForwardingChange {
       if (!capture.hasLog()) {
         statements.addAll(CaptureTriggers.buildTriggerStatements(capture.partition()));
       }
-      statements.add(fence.buildTriggerScript(capture.partition()));
+      statements.add(fence.buildTriggerScript(capture.partition().getLiveTable()));
     }
     locks.runTransaction(
         new WriterLocks.LockedTransaction(

@@ -44,7 +44,7 @@ import java.util.stream.Collectors;
  * Adds partitions of other shards to the local change: it builds them beside the table, and
  * attaches them in the swap.
  */
-public final class MoveTargetChange extends ForwardingChange {
+public final class MoveTargetChange extends ForwardingChange implements TargetChange {
   /** Bounds the memory of the chunks that all incoming partitions are reading. */
   private static final int MAX_READ_COUNT = 8;
 
@@ -110,7 +110,7 @@ public final class MoveTargetChange extends ForwardingChange {
     return local;
   }
 
-  /** Adopts the cancellations in the current {@code plan}. Never blocks. */
+  @Override
   public void updateMoves(ChangePlan plan) {
     plan.moves().stream()
         .filter(Move::cancelled)
@@ -144,7 +144,8 @@ public final class MoveTargetChange extends ForwardingChange {
         .collect(Collectors.groupingBy(this::getState, LinkedHashMap::new, Collectors.toList()));
   }
 
-  /** Copies the remaining writes of a source. See {@link IncomingBuild#drainSource}. */
+  /** See {@link IncomingBuild#drainSource}. */
+@Override
   public void drainSource(int sourceShardId, String serverRun, boolean last)
       throws SQLException, InterruptedException {
     List<Move> drained =

@@ -202,7 +202,7 @@ final class RemoteReplay {
     return Jdbc.queryOne(
         connection,
         "SELECT bool_and(pg_visible_in_snapshot(id::text::xid8, pg_current_snapshot())) AND "
-            + SourcePartition.SERVER_RUN
+            + SourceChange.SERVER_RUN
             + " = ? FROM unnest(?::bigint[]) id",
         row -> row.getBoolean(1),
         capture.serverRun(),

@@ -22,9 +22,7 @@ record SourcePartition(
     Move move,
     MoveTemplate template,
     CaptureOwnership ownership) {
-  /** Identifies one run of one server. A crash or a failover can lose commits that it has shown. */
-  static final String SERVER_RUN =
-      "concat(current_setting('port'), '@', extract(epoch FROM pg_postmaster_start_time()))";
+  
 
   private static final String QUERY_CAPTURE =
       """
@@ -56,7 +54,7 @@ record SourcePartition(
   Capture readCapture(Connection connection) throws SQLException {
     return Jdbc.queryOptional(
             connection,
-            QUERY_CAPTURE.formatted(SERVER_RUN, ownership.buildCondition(move)),
+            QUERY_CAPTURE.formatted(SourceChange.SERVER_RUN, ownership.buildCondition(move)),
             row ->
                 new Capture(
                     new PartitionTables(
@@ -75,9 +73,9 @@ record SourcePartition(
                     SqlState.SERIALIZATION_FAILURE));
   }
 
-  /** Returns {@link #SERVER_RUN} as an expression that is null once another move owns the log. */
+  /** Returns the server run as an expression that is null once another move owns the log. */
   String buildOwnedServerRun() {
-    return "CASE WHEN %s THEN %s END".formatted(ownership.buildCondition(move), SERVER_RUN);
+    return "CASE WHEN %s THEN %s END".formatted(ownership.buildCondition(move), SourceChange.SERVER_RUN);
   }
 
   /** Returns the connections to the source's primary. */

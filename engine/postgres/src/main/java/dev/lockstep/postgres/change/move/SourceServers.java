@@ -21,9 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A target's connections to the primary and the standbys of one source shard. Thread-safe. */
 final class SourceServers implements AutoCloseable {
-  /** Bound how long a paused or unreachable target holds a snapshot or a lock on its source. */
-  private static final Map<String, String> SOURCE_TIMEOUTS =
-      Map.of("idle_in_transaction_session_timeout", "20s", "tcp_user_timeout", "20s");
+  
 
   /** About 3,000 writes per second. */
   private static final double BUSY_WAL_BYTES_PER_SECOND = 1 << 20;
@@ -93,10 +91,9 @@ final class SourceServers implements AutoCloseable {
     this.shardId = shardId;
     this.layout = layout;
     this.settings = new HashMap<>(planSettings.values());
-    settings.putAll(SOURCE_TIMEOUTS);
+    settings.putAll(PeerServers.SOURCE_TIMEOUTS);
     this.primary =
-        new ChangeConnections(
-            () -> peers.openConnection(shardId), layout, new SessionSettings(settings));
+        peers.createConnections(shardId, layout, planSettings);
     this.bulkPrimary = createBulkConnections(() -> peers.openConnection(shardId));
   }
 

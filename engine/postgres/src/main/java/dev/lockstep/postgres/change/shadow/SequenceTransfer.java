@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Carries the sequences of serial and identity columns across the swap. */
-final class SequenceTransfer {
+public final class SequenceTransfer {
   private final TableLayout layout;
   private final Set<Long> counterpartOids;
 
@@ -57,20 +57,35 @@ final class SequenceTransfer {
         Jdbc.execute(
             connection,
             "SELECT setval(%s, last_value) FROM %s".formatted(quoteLiteral(shadow), live));
-        // ALTER SEQUENCE blocks nextval and makes setval transactional. The old sequence is left
-        // exhausted, so a nextval call that waited for the swap fails instead of repeating a value.
-        statements.addAll(
-            List.of(
+statements.addAll(buildIdentityTransfer(live, shadow));
+} else {
+statements.add("DROP SEQUENCE " + shadow);
+statements.addAll(buildSerialTransfer(layout, sequence.name(), sequence.column()));
+      }
+    }
+    return statements;
+  }
+
+  /**
+   * ALTER SEQUENCE blocks nextval and makes setval transactional. The {@code live} sequence is left
+   * exhausted, so a nextval call that waited for the swap fails instead of repeating a value.
+   */
+  public static List<String> buildIdentityTransfer(String live, String shadow) {
+    return List.of(
                 "ALTER SEQUENCE " + live + " NO CYCLE",
                 buildPositionTransfer(live, shadow),
                 "SELECT setval(seqrelid, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END)"
                     + " FROM pg_sequence WHERE seqrelid = "
                     + quoteLiteral(live)
-                    + "::regclass"));
-      } else {
-        statements.addAll(
-            List.of(
-                "DROP SEQUENCE " + shadow,
+                    + "::regclass");
+  }
+
+  /** Returns the statements that give the live sequence {@code name} to the shadow's column. */
+  public static List<String> buildSerialTransfer(TableLayout layout, String name, String column) {
+    String live = layout.qualifyLive(name);
+    String shadow = layout.qualifyShadow(name);
+    return List.of(
+                
                 "ALTER SEQUENCE " + live + " OWNED BY NONE",
                 "ALTER SEQUENCE "
                     + live
@@ -81,10 +96,7 @@ final class SequenceTransfer {
                     + " OWNED BY "
                     + layout.getShadowTable()
                     + "."
-                    + quoteIdentifier(sequence.column())));
-      }
-    }
-    return statements;
+                    + quoteIdentifier(column));
   }
 
   /** The swap must not fail, so a position outside the new type's range exhausts the sequence. */
