@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change;
 
+import java.util.Optional;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangePlan;

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.change;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

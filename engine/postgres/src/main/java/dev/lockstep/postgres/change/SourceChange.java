@@ -1,5 +1,8 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.postgres.Jdbc;
+import java.sql.SQLException;
+
 /** A change whose shard stops its writers before the decision, while its targets drain its logs. */
 public interface SourceChange {
   /** Identifies one run of one server. A crash or a failover can lose commits that it has shown. */

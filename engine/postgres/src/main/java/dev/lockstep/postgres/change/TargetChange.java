@@ -1,5 +1,8 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.core.model.ChangePlan;
+import java.sql.SQLException;
+
 /** A change that replays the logs of a {@link SourceChange}. */
 public interface TargetChange {
   /** Adopts the cancellations in the current {@code plan}. Never blocks. */

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.move;
 
+import dev.lockstep.postgres.change.SourceChange;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.move;
 
+import dev.lockstep.postgres.change.TargetChange;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.move;
 
+import dev.lockstep.postgres.change.SourceChange;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 

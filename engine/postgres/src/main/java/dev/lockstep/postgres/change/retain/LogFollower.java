@@ -1,5 +1,27 @@
 package dev.lockstep.postgres.change.retain;
 
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import dev.lockstep.postgres.change.ChangeConnections;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import java.time.Duration;
+import dev.lockstep.core.model.InvalidRow;
+import java.util.List;
+import dev.lockstep.core.model.Move;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.lockstep.postgres.change.ParallelTasks;
+import java.util.Queue;
+import java.util.concurrent.locks.ReentrantLock;
+import java.sql.SQLException;
+import dev.lockstep.postgres.change.SourceChange;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.core.SqlState;
+import java.util.function.Supplier;
+import dev.lockstep.postgres.change.VerbatimSql;
+import static java.util.stream.Collectors.joining;
 import dev.lockstep.postgres.change.retain.RetentionState.PartitionRecord;
 
 /** Keeps the retained partitions current whose live partitions are on one shard. Thread-safe. */

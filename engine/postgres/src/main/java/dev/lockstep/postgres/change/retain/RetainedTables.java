@@ -1,5 +1,25 @@
 package dev.lockstep.postgres.change.retain;
 
+import java.util.ArrayList;
+import dev.lockstep.sql.key.BoundCodec;
+import dev.lockstep.postgres.change.capture.CaptureTriggers;
+import dev.lockstep.postgres.change.plan.CheckConstraint;
+import java.sql.Connection;
+import dev.lockstep.postgres.Jdbc;
+import java.util.List;
+import java.util.Optional;
+import dev.lockstep.postgres.change.plan.OwnedSequence;
+import dev.lockstep.postgres.change.plan.RelationDefinition;
+import dev.lockstep.postgres.change.plan.RowTrigger;
+import java.sql.SQLException;
+import dev.lockstep.postgres.change.shadow.SequenceTransfer;
+import dev.lockstep.postgres.change.capture.ShadowGuard;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static dev.lockstep.core.Sql.quoteLiteral;
 import dev.lockstep.postgres.change.retain.RetentionState.PartitionRecord;
 
 /**

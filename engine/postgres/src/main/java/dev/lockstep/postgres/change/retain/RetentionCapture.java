@@ -1,5 +1,19 @@
 package dev.lockstep.postgres.change.retain;
 
+import java.util.ArrayList;
+import dev.lockstep.postgres.change.capture.CaptureTriggers;
+import java.sql.Connection;
+import dev.lockstep.postgres.change.move.DirectWriteFence;
+import dev.lockstep.postgres.Jdbc;
+import java.util.List;
+import dev.lockstep.postgres.change.checkpoint.PartitionTables;
+import java.sql.SQLException;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import static java.util.stream.Collectors.joining;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static dev.lockstep.core.Sql.quoteLiteral;
+
 /**
  * The triggers that log the writes to the new tables. They convert and check nothing, so that no
  * write fails for the old schema. Every method runs in the caller's transaction.

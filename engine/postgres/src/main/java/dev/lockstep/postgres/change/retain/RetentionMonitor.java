@@ -1,5 +1,13 @@
 package dev.lockstep.postgres.change.retain;
 
+import dev.lockstep.postgres.change.ChangeConnections;
+import java.util.concurrent.ConcurrentHashMap;
+import java.sql.Connection;
+import dev.lockstep.postgres.Jdbc;
+import java.util.List;
+import java.sql.SQLException;
+import java.util.Set;
+
 /** Vacuums the log of a reverse change, and measures its disk space. One thread samples. */
 final class RetentionMonitor {
   private static final long ENTRIES_PER_VACUUM = 20_000;

@@ -1,5 +1,19 @@
 package dev.lockstep.postgres.change.retain;
 
+import java.sql.Connection;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.common.Json;
+import java.util.List;
+import java.util.Optional;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Set;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.WriterLocks;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+
 /**
  * The durable state of a reverse change: tables in its work namespace. Every method runs in the
  * caller's transaction.

@@ -1,5 +1,30 @@
 package dev.lockstep.postgres.change.retain;
 
+import dev.lockstep.postgres.change.plan.AlterAction;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.postgres.change.plan.ChangePlanner;
+import java.util.stream.Collectors;
+import dev.lockstep.postgres.change.plan.ColumnDefinition;
+import java.sql.Connection;
+import dev.lockstep.postgres.change.plan.DdlStatement;
+import dev.lockstep.postgres.change.plan.HierarchyDefinition;
+import dev.lockstep.postgres.Jdbc;
+import java.util.List;
+import java.util.Map;
+import dev.lockstep.postgres.change.plan.PlanConstants;
+import dev.lockstep.postgres.change.plan.ReservedNames;
+import dev.lockstep.postgres.change.plan.RowMapping;
+import java.sql.SQLException;
+import dev.lockstep.postgres.change.SessionSettings;
+import dev.lockstep.postgres.change.plan.ShadowDdl;
+import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.postgres.change.WriterLocks;
+import static java.util.Objects.requireNonNull;
+
 /** Decides whether the retired tables of a copy can follow the writes to the new ones. */
 public final class ReversePlanner {
   private static final String CANNOT_COERCE = "42846";

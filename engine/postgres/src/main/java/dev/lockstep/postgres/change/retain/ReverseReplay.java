@@ -1,5 +1,21 @@
 package dev.lockstep.postgres.change.retain;
 
+import dev.lockstep.postgres.change.build.copy.BinaryCopy;
+import java.util.function.BooleanSupplier;
+import dev.lockstep.postgres.change.ChangeConnections;
+import java.sql.Connection;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.core.model.InvalidRow;
+import dev.lockstep.postgres.Jdbc;
+import java.util.List;
+import java.util.Optional;
+import java.sql.SQLException;
+import dev.lockstep.postgres.change.SourceChange;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
+import static dev.lockstep.core.Sql.quoteLiteral;
 import dev.lockstep.postgres.change.retain.RetentionState.PartitionRecord;
 
 /**

@@ -1,5 +1,22 @@
 package dev.lockstep.postgres.change.retain;
 
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import dev.lockstep.postgres.change.plan.ColumnDefinition;
+import java.sql.Connection;
+import java.util.function.Function;
+import dev.lockstep.core.model.InvalidRow;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import dev.lockstep.postgres.change.build.replay.ReplayStatements;
+import java.sql.SQLException;
+import dev.lockstep.core.Sql;
+import dev.lockstep.postgres.change.SqlFailures;
+import static java.util.stream.Collectors.joining;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static dev.lockstep.core.Sql.quoteLiteral;
+import static java.util.Objects.requireNonNull;
 import dev.lockstep.postgres.change.retain.ReverseMapping.Column;
 import dev.lockstep.postgres.change.retain.ReverseMapping.Effect;
 

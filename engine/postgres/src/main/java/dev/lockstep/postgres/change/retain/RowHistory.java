@@ -1,5 +1,8 @@
 package dev.lockstep.postgres.change.retain;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import static java.util.stream.Collectors.joining;
 import java.util.function.IntToLongFunction;
 
 /**
