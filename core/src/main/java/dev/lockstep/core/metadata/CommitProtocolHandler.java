@@ -120,7 +120,7 @@ final class CommitProtocolHandler {
                     command.voteAttempt()));
       }
     }
-    if (state.listMembers(change).stream().anyMatch(member -> !member.plan().moves().isEmpty())) {
+    if (state.listMembers(change).stream().anyMatch(member -> member.plan().requiresHandoff())) {
       return state.updateActiveMembers(
           change, member -> member.withHandoff(command.epoch(), member.handedOffShardIds()));
     }

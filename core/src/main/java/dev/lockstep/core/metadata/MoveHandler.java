@@ -109,8 +109,6 @@ final class MoveHandler {
   }
 
   private static boolean hasAllHandoffVotes(ActiveChange active) {
-    return active.change().plan().moves().stream()
-        .map(Move::getSourceShardId)
-        .allMatch(active.handedOffShardIds()::contains);
+    return active.intentShardIds().stream().filter(active.change().plan()::isSource).allMatch(active.handedOffShardIds()::contains);
   }
 }

@@ -356,13 +356,26 @@ public record ChangePlan(
     return retention != null && retention.reversePlan().strategy() == Strategy.COPY;
   }
 
+  /**
+   * Returns whether this reverse change swaps retained tables back. The old schema can reject a
+   * write that follows the vote, so every shard is the source and the target of a handoff.
+   */
+  public boolean restoresTables() {
+    return reversal != null && strategy == Strategy.COPY;
+  }
+
+  /** Returns whether the COMMIT follows a handoff. */
+  public boolean requiresHandoff() {
+    return restoresTables() || !moves.isEmpty();
+  }
+
   /** Returns whether the shard must hand off before the COMMIT, even if its moves are cancelled. */
   public boolean isSource(int shardId) {
-    return moves.stream().anyMatch(move -> move.getSourceShardId() == shardId);
+    return restoresTables() || moves.stream().anyMatch(move -> move.getSourceShardId() == shardId);
   }
 
   public boolean isTarget(int shardId) {
-    return moves.stream().anyMatch(move -> move.targetShardId() == shardId);
+ return restoresTables() || moves.stream().anyMatch(move -> move.targetShardId() == shardId);
   }
 
   /** Returns whether the coordinator may add moves while the change runs. */

@@ -53,6 +53,11 @@ public record Move(
     return partition.withLocation(newPartitionId, targetShardId);
   }
 
+  /** Returns the move back to the source. The metadata must allocate its new partition id. */
+  public Move createReverseMove() {
+    return new Move(getMovedPartition(), keyType, Map.of(), getSourceShardId());
+  }
+
   public Move withNewPartitionId(long partitionId) {
     return new Move(
         partition,

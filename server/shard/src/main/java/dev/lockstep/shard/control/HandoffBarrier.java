@@ -43,10 +43,16 @@ final class HandoffBarrier {
                         : findIntent.apply(id).stream())
             .flatMap(
                 member ->
-                    member.plan().moves().stream()
-                        .map(move -> new HandoffSource(member.changeId(), move.getSourceShardId())))
+                    listSourceIds(member.plan()).map(shardId -> new HandoffSource(member.changeId(), shardId)))
             .distinct()
             .toList();
+  }
+
+  /** If all shards hand off, the leader awaits only those that the plan names. */
+  private static Stream<Integer> listSourceIds(ChangePlan plan) {
+    return Stream.concat(
+        plan.moves().stream().map(Move::getSourceShardId),
+        plan.restoresTables() ? Stream.of(0) : Stream.empty());
   }
 
   /** Returns false if {@link #TIMEOUT} precedes {@link #releaseSources}. */

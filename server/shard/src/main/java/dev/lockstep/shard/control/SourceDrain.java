@@ -37,10 +37,11 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
   /** A round counts as short up to this multiple of the shortest one. */
   private static final double SHORT_ROUND_RATIO = 1.5;
 
-  /** Returns the other shards that receive partitions, that of the busiest one first. */
+  /** Returns the shards that replay the logs of this one, that of the busiest partition first. */
   static List<Integer> listTargetIds(Intent intent) {
-    return intent.plan().listOutgoingMoves(intent.shardId()).stream()
-        .map(Move::targetShardId)
+    return Stream.concat(
+            intent.plan().listOutgoingMoves(intent.shardId()).stream().map(Move::targetShardId),
+            intent.plan().restoresTables() ? Stream.of(intent.shardId()) : Stream.empty())
         .distinct()
         .toList();
   }

@@ -112,7 +112,7 @@ record SourceHandoff(
   void handOffPartitions(
       LocalChange change, int voteAttempt, TransactionHook hook, SwapGate tableGate)
       throws SQLException, InterruptedException {
-    MoveSourceChange source = change.getSource();
+    SourceChange source = change.getSource();
     String changeId = change.getRecord().changeId();
     Thread watchdog = Thread.startVirtualThread(this::requestFailoverAfterTimeout);
     try (RetainedGate gate = new RetainedGate(tableGate)) {
