@@ -79,9 +79,8 @@ record RetentionHandler(MetadataState state) {
         TimelineEvent event =
             state.createEvent(
                 timestampMillis, TimelineEvent.Kind.SUBMITTED, "reverts " + change.findGroupId());
-        state.putActiveChange(
-            new ActiveChange(
-                change.createReverseChange(event), member.intentShardIds(), event.epoch(), 0, 0));
+        Change reverse = change.createReverseChange(event);
+        state.putActiveChange(new ActiveChange(reverse.withPlan(new MoveHandler(state).allocatePartitionIds(reverse.plan())), member.intentShardIds(), event.epoch(), 0, 0));
       }
     }
   }

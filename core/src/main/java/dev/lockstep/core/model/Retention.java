@@ -45,6 +45,10 @@ public record Retention(
                 plan.withRetention(null),
                 retention.durationMillis,
                 retention.addedColumns));
+    if (reversePlan.restoresTables()) {
+      // The old table of a moved partition is on its source.
+      reversePlan = reversePlan.withMoves(plan.listActiveMoves().stream().map(Move::createReverseMove).toList());
+    }
     ChangeGroup group = plan.group();
     return group == null
         ? reversePlan

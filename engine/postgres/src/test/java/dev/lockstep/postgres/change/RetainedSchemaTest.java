@@ -1,5 +1,17 @@
 package dev.lockstep.postgres.change;
 
+import java.sql.Connection;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.lockstep.postgres.Jdbc;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import java.sql.SQLException;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** A revert restores the table's whole definition, or the submission refuses the retention. */
 class RetainedSchemaTest {
   @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();

@@ -1,5 +1,32 @@
 package dev.lockstep.postgres.change;
 
+import static org.awaitility.Awaitility.await;
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import dev.lockstep.postgres.state.CatalogRecords;
+import dev.lockstep.postgres.change.engine.ChangeEngine;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.postgres.table.ClientRoles;
+import java.sql.Connection;
+import java.time.Duration;
+import java.io.IOException;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.core.model.KeyType;
+import java.util.List;
+import java.util.Map;
+import dev.lockstep.core.model.Move;
+import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
+import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Retention;
+import dev.lockstep.postgres.change.retain.ReversePlanner;
+import java.sql.SQLException;
+import dev.lockstep.postgres.state.StateStore;
+import java.util.stream.Stream;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.stream.Collectors.joining;
 import java.util.stream.IntStream;
 
 /**

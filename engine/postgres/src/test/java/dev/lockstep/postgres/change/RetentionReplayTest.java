@@ -1,5 +1,24 @@
 package dev.lockstep.postgres.change;
 
+import static org.awaitility.Awaitility.await;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.sql.Connection;
+import dev.lockstep.core.model.InvalidRow;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.core.model.KeyType;
+import java.util.List;
+import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.lockstep.core.model.Partition;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import java.util.stream.Stream;
+import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.util.stream.Collectors.joining;
 import java.util.Random;
 
 /** The retained rows follow every later write, on the same shard and after a move. */

@@ -1,5 +1,7 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.client.MoveMethods.HandoffSource;
 import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.Intent;

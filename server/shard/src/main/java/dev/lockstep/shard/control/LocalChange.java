@@ -1,5 +1,8 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.postgres.change.BuildProgress.Failure;
+import dev.lockstep.postgres.change.SourceChange;
+import dev.lockstep.postgres.change.TargetChange;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.Decision;
@@ -59,10 +62,7 @@ final class LocalChange {
     Intent intent = Objects.requireNonNull(record.intent());
     StoredState.StoredTable table = state.tables().get(intent.tableId());
     this.execution =
-        intent.plan().isTarget(intent.shardId()) || intent.plan().isScheduled()
-            ? engine.openTargetChange(intent, peers)
-            : engine.openChange(
-                intent.withShardPlan(), table == null ? null : table.adoptedNamespace());
+        engine.openExecution(intent, table == null ? null : table.adoptedNamespace(), peers);
     this.openedRevision = intent.plan().moveRevision();
     this.loadMonitor =
         loadMonitors.createMonitor(
@@ -86,17 +86,13 @@ final class LocalChange {
   }
 
   /** Requires {@link #isSource}. */
-  MoveSourceChange getSource() {
-    return (MoveSourceChange)
-        (execution instanceof MoveTargetChange target ? target.getDelegate() : execution);
-  }
+  SourceChange getSource() {
+ return execution.findLayer(SourceChange.class).orElseThrow();
+ }
 
-  Optional<MoveTargetChange> findTarget() {
-    return execution instanceof MoveTargetChange target
-            && getIntent().plan().isTarget(getIntent().shardId())
-        ? Optional.of(target)
-        : Optional.empty();
-  }
+  Optional<TargetChange> findTarget() {
+ return execution.findLayer(TargetChange.class).filter(_ -> getIntent().plan().isTarget(getIntent().shardId()));
+ }
 
   void close() {
     loadMonitor.close();

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import java.util.stream.Stream;
 import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.MoveMethods.HandoffSource;
 import dev.lockstep.core.SqlState;

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.postgres.change.SourceChange;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;

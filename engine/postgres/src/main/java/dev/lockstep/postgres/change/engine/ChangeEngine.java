@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.change.engine;
 
+import dev.lockstep.postgres.change.retain.RetainingChange;
+import dev.lockstep.postgres.change.retain.ReverseChange;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
@@ -124,6 +126,25 @@ public final class ChangeEngine {
     } finally {
       ParallelTasks.stopThreads(List.of(estimator));
     }
+  }
+
+  /**
+   * Opens this shard's whole part of a change: the local build, its moves and its retention.
+   *
+   * @param adoptedNamespace the namespace of an adopted table, or null
+   */
+  public ChangeExecution openExecution(Intent intent, @Nullable String adoptedNamespace, PeerServers peers)
+      throws SQLException {
+    ChangePlan plan = intent.plan();
+    TableLayout layout = getLayout(intent, adoptedNamespace);
+    if (plan.restoresTables()) {
+      return new ReverseChange(environment, peers, intent, layout);
+    }
+    ChangeExecution execution =
+        plan.isTarget(intent.shardId()) || plan.isScheduled()
+            ? openTargetChange(intent, peers)
+            : openChange(intent.withShardPlan(), adoptedNamespace);
+    return plan.retainsTables() ? new RetainingChange(execution, environment, intent, layout) : execution;
   }
 
   /**
