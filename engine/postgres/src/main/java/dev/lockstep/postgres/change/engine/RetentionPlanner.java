@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.engine;
 
+import dev.lockstep.postgres.change.retain.ReversePlanner;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Retention;
@@ -65,7 +66,7 @@ final class RetentionPlanner {
     }
     ChangePlan copyPlan =
         plan.strategy() == Strategy.COPY ? plan : plan.withStrategy(Strategy.COPY, reason);
-    ChangePlan reversePlan = planRetiredTables(environment, layout, copyPlan);
+    ChangePlan reversePlan = ReversePlanner.planReverse(environment, layout, copyPlan);
     return copyPlan.withRetention(
         new Retention(durationMillis, reversePlan, inverse.addedColumns(), 0));
   }
@@ -84,11 +85,5 @@ final class RetentionPlanner {
           SqlState.INVALID_PARAMETER_VALUE);
     }
     return (long) millis;
-  }
-
-  /** Returns the plan that swaps the retired tables of {@code plan} back, or throws 0A000. */
-  static ChangePlan planRetiredTables(
-      ShardEnvironment environment, TableLayout layout, ChangePlan plan) throws SQLException {
-    throw SqlFailures.createRefusal("the old tables of a copy cannot be retained");
   }
 }
