@@ -109,6 +109,8 @@ final class MoveHandler {
   }
 
   private static boolean hasAllHandoffVotes(ActiveChange active) {
-    return active.intentShardIds().stream().filter(active.change().plan()::isSource).allMatch(active.handedOffShardIds()::contains);
+    return active.intentShardIds().stream()
+        .filter(active.change().plan()::isSource)
+        .allMatch(active.handedOffShardIds()::contains);
   }
 }

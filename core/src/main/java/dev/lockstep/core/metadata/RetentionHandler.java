@@ -80,7 +80,13 @@ record RetentionHandler(MetadataState state) {
             state.createEvent(
                 timestampMillis, TimelineEvent.Kind.SUBMITTED, "reverts " + change.findGroupId());
         Change reverse = change.createReverseChange(event);
-        state.putActiveChange(new ActiveChange(reverse.withPlan(new MoveHandler(state).allocatePartitionIds(reverse.plan())), member.intentShardIds(), event.epoch(), 0, 0));
+        state.putActiveChange(
+            new ActiveChange(
+                reverse.withPlan(new MoveHandler(state).allocatePartitionIds(reverse.plan())),
+                member.intentShardIds(),
+                event.epoch(),
+                0,
+                0));
       }
     }
   }

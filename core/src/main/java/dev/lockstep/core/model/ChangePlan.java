@@ -375,7 +375,7 @@ public record ChangePlan(
   }
 
   public boolean isTarget(int shardId) {
- return restoresTables() || moves.stream().anyMatch(move -> move.targetShardId() == shardId);
+    return restoresTables() || moves.stream().anyMatch(move -> move.targetShardId() == shardId);
   }
 
   /** Returns whether the coordinator may add moves while the change runs. */

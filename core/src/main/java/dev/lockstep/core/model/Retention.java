@@ -47,7 +47,9 @@ public record Retention(
                 retention.addedColumns));
     if (reversePlan.restoresTables()) {
       // The old table of a moved partition is on its source.
-      reversePlan = reversePlan.withMoves(plan.listActiveMoves().stream().map(Move::createReverseMove).toList());
+      reversePlan =
+          reversePlan.withMoves(
+              plan.listActiveMoves().stream().map(Move::createReverseMove).toList());
     }
     ChangeGroup group = plan.group();
     return group == null

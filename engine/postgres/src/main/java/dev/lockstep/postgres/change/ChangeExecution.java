@@ -1,11 +1,11 @@
 package dev.lockstep.postgres.change;
 
-import java.util.Optional;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.postgres.TransactionHook;
 import java.sql.SQLException;
+import java.util.Optional;
 
 /**
  * One schema change on one shard, under any strategy.

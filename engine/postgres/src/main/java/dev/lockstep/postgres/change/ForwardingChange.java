@@ -1,10 +1,10 @@
 package dev.lockstep.postgres.change;
 
-import java.util.Optional;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.postgres.TransactionHook;
 import java.sql.SQLException;
+import java.util.Optional;
 
 /** Passes each call to another change. A subclass overrides those that it extends. */
 public abstract class ForwardingChange implements ChangeExecution {

@@ -1,16 +1,17 @@
 package dev.lockstep.postgres.change;
 
-import java.sql.Connection;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.lockstep.postgres.Jdbc;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import java.sql.SQLException;
-import dev.lockstep.postgres.server.TemporaryPostgres;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A revert restores the table's whole definition, or the submission refuses the retention. */
 class RetainedSchemaTest {
@@ -26,7 +27,7 @@ class RetainedSchemaTest {
       value = {
         "ALTER TABLE t ALTER v TYPE int USING v * 100 | USING v * 100 is not a plain cast",
         "ALTER TABLE t ALTER v TYPE int USING v::int * 100 | is not a plain cast",
-        "ALTER TABLE t ALTER v TYPE bool USING v::int IS NULL | is not a plain cast",
+        "ALTER TABLE t ALTER v TYPE bool USING v::int::bool AND true | is not a plain cast",
         "ALTER TABLE t ALTER v TYPE int USING CAST(id AS int) | is not a plain cast",
         "ALTER TABLE t ALTER at TYPE time | cannot cast type time without time zone",
         "ALTER TABLE t ALTER id TYPE real | primary key",
@@ -37,7 +38,8 @@ class RetainedSchemaTest {
   void refusesAChangeWhoseWritesCannotBeApplied(String ddl, String reason) throws Exception {
     try (RetentionFixture fixture =
         createFixture(
-            "day int, id serial, v numeric, at timestamp, twice int GENERATED ALWAYS AS (day * 2) STORED, PRIMARY KEY (day, id)",
+            "day int, id serial, v numeric, at timestamp, twice int GENERATED ALWAYS AS (day * 2)"
+                + " STORED, PRIMARY KEY (day, id)",
             "")) {
       assertThatThrownBy(() -> fixture.planChange(ddl))
           .hasFieldOrPropertyWithValue("SQLState", "0A000")
@@ -63,9 +65,12 @@ class RetainedSchemaTest {
             ALTER "a%'?" TYPE date, ALTER document TYPE jsonb USING document::jsonb, ALTER tags TYPE numeric(5, 1)[];
           ALTER TABLE t RENAME kind TO state; ALTER TABLE t RENAME id TO kind
           """);
-      String values = "position = 8, \"a%'?\" = '2027-05-06', document = '{\"c\": 3}', tags = '{4}'";
+      String values =
+          "position = 8, \"a%'?\" = '2027-05-06', document = '{\"c\": 3}', tags = '{4}'";
       fixture.executeWrite(
-          "UPDATE t SET state = 'x', " + values + " WHERE kind = 1; UPDATE t SET kind = 9 WHERE kind = 2",
+          "UPDATE t SET state = 'x', "
+              + values
+              + " WHERE kind = 1; UPDATE t SET kind = 9 WHERE kind = 2",
           "UPDATE t SET kind = 'x', " + values + " WHERE id = 1; UPDATE t SET id = 9 WHERE id = 2");
       fixture.startReplay();
 
@@ -90,12 +95,14 @@ class RetainedSchemaTest {
     }
     try (RetentionFixture fixture =
         createFixture(
-            "day int, id required, color old_color, kept required, dropped required, PRIMARY KEY (day, id)",
+            "day int, id required, color old_color, kept required, dropped required, PRIMARY KEY"
+                + " (day, id)",
             "INSERT INTO t VALUES (0, 1, 'red', 1, 1), (0, 2, 'red', 2, 2), (0, 3, 'red', 3, 3)")) {
       fixture.commitChange(
           "ALTER TABLE t ALTER color TYPE new_color USING color::text::new_color, DROP dropped");
       fixture.executeWrite(
-          "UPDATE t SET color = 'blue' WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t (day, id) VALUES (1, 1)");
+          "UPDATE t SET color = 'blue' WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t"
+              + " (day, id) VALUES (1, 1)");
       fixture.revertAndCompare();
     }
   }
@@ -148,11 +155,14 @@ class RetainedSchemaTest {
   @Test
   void refusesDirectWritesToTheRetainedTables() throws Exception {
     try (RetentionFixture fixture =
-        createFixture("day int, id int, v int, PRIMARY KEY (day, id)", "INSERT INTO t VALUES (0, 1, 1)")) {
+        createFixture(
+            "day int, id int, v int, PRIMARY KEY (day, id)", "INSERT INTO t VALUES (0, 1, 1)")) {
       fixture.commitChange("ALTER TABLE t DROP v");
       for (String name : List.of("t", "p0")) {
         assertThatThrownBy(
-                () -> fixture.execute(0, "DELETE FROM " + fixture.getRetainedNamespace() + "." + name))
+                () ->
+                    fixture.execute(
+                        0, "DELETE FROM " + fixture.getRetainedNamespace() + "." + name))
             .hasMessageContaining("it is retained for a revert");
       }
       fixture.revertAndCompare();
@@ -162,7 +172,8 @@ class RetainedSchemaTest {
   @Test
   void leavesNothingIfTheRetainedChangeAborts() throws Exception {
     try (RetentionFixture fixture =
-        createFixture("day int, id int, v int, PRIMARY KEY (day, id)", "INSERT INTO t VALUES (0, 1, 1)")) {
+        createFixture(
+            "day int, id int, v int, PRIMARY KEY (day, id)", "INSERT INTO t VALUES (0, 1, 1)")) {
       fixture.prepareChange("ALTER TABLE t DROP v");
       fixture.abortAndCleanUp();
       fixture.getTable().assertEqualToControl();

@@ -1,33 +1,34 @@
 package dev.lockstep.postgres.change;
 
-import static org.awaitility.Awaitility.await;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import dev.lockstep.postgres.state.CatalogRecords;
-import dev.lockstep.postgres.change.engine.ChangeEngine;
-import dev.lockstep.core.model.ChangePlan;
-import dev.lockstep.postgres.table.ClientRoles;
-import java.sql.Connection;
-import java.time.Duration;
-import java.io.IOException;
-import dev.lockstep.core.model.Intent;
-import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.core.model.KeyType;
-import java.util.List;
-import java.util.Map;
-import dev.lockstep.core.model.Move;
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Retention;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.change.retain.ReversePlanner;
-import java.sql.SQLException;
-import dev.lockstep.postgres.state.StateStore;
-import java.util.stream.Stream;
 import dev.lockstep.postgres.server.TemporaryPostgres;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.stream.Collectors.joining;
+import dev.lockstep.postgres.state.CatalogRecords;
+import dev.lockstep.postgres.state.StateStore;
+import dev.lockstep.postgres.table.ClientRoles;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Commits a retained change of table t, and reverts it. The control table keeps the old schema, and
@@ -76,11 +77,14 @@ final class RetentionFixture implements PeerServers, AutoCloseable {
       long partitionId = 10 * table.getTableId();
       Partition partition = new Partition(partitionId, "p0", 0, 1, 0);
       moves.add(
-          new Move(partition, KeyType.INTEGER, Map.of(), 1, partitionId + 1, false, List.of(), null));
+          new Move(
+              partition, KeyType.INTEGER, Map.of(), 1, partitionId + 1, false, List.of(), null));
       execute(1, "CREATE SCHEMA " + table.getLiveNamespace() + ";" + parent);
       table.executeOnBoth(
           "REVOKE ALL ON t, p0, p1 FROM lockstep_app;"
-              + Stream.of("t", "p0", "p1").map(ClientRoles::buildTableGrants).collect(joining(";")));
+              + Stream.of("t", "p0", "p1")
+                  .map(ClientRoles::buildTableGrants)
+                  .collect(joining(";")));
       execute(1, ClientRoles.buildTableGrants("t"));
       try (Connection connection = openConnection(0)) {
         CatalogRecords.insertPartition(connection, table.getTableId(), partition);
@@ -115,8 +119,10 @@ final class RetentionFixture implements PeerServers, AutoCloseable {
 
   ChangePlan planChange(String ddl) throws SQLException {
     ChangePlan copy = table.planChange(ddl, Map.of());
-    ChangePlan reverse = ReversePlanner.planReverse(table.getEnvironment(), table.getLayout(), copy);
-    return copy.withMoves(moves).withRetention(new Retention(1, reverse, List.of(), REVERSE_VERSION));
+    ChangePlan reverse =
+        ReversePlanner.planReverse(table.getEnvironment(), table.getLayout(), copy);
+    return copy.withMoves(moves)
+        .withRetention(new Retention(1, reverse, List.of(), REVERSE_VERSION));
   }
 
   void prepareChange(String ddl) throws Exception {

@@ -1,25 +1,26 @@
 package dev.lockstep.postgres.change;
 
-import static org.awaitility.Awaitility.await;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.sql.Connection;
-import dev.lockstep.core.model.InvalidRow;
-import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.core.model.KeyType;
-import java.util.List;
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.lockstep.core.model.Partition;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import java.util.stream.Stream;
-import dev.lockstep.postgres.table.TableDdl;
-import dev.lockstep.postgres.server.TemporaryPostgres;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.util.stream.Collectors.joining;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.core.model.InvalidRow;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import dev.lockstep.postgres.table.TableDdl;
+import java.sql.Connection;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The retained rows follow every later write, on the same shard and after a move. */
 class RetentionReplayTest {
@@ -27,8 +28,8 @@ class RetentionReplayTest {
   @RegisterExtension static final TemporaryPostgres SECOND = new TemporaryPostgres();
 
   private static final String COLUMNS =
-      "day int, id int, price numeric(6, 2), note text DEFAULT 'none', n int CHECK (n >= 0), code int,"
-          + " PRIMARY KEY (day, id), UNIQUE (day, code)";
+      "day int, id int, price numeric(6, 2), note text DEFAULT 'none', n int CHECK (n >= 0), code"
+          + " int, PRIMARY KEY (day, id), UNIQUE (day, code)";
 
   private static final String DDL =
       """
@@ -77,7 +78,9 @@ class RetentionReplayTest {
 
       assertThat(
               fixture.queryValues(
-                  0, "SELECT concat_ws(' ', id, price, note, n) FROM p0 WHERE id NOT BETWEEN 8 AND 10 ORDER BY id"))
+                  0,
+                  "SELECT concat_ws(' ', id, price, note, n) FROM p0 WHERE id NOT BETWEEN 8 AND 10"
+                      + " ORDER BY id"))
           .containsExactly(
               "1 1.25 note 1 5",
               "2 50.00 note 2 0",
@@ -204,7 +207,9 @@ class RetentionReplayTest {
       case 3 ->
           "INSERT INTO t (day, id, price, n) VALUES (0, %d, %d, 0) ON CONFLICT (day, id) DO UPDATE SET n = 3"
               .formatted(id, other);
-      case 4 -> "UPDATE t SET code = NULL WHERE day = 0 AND code = %1$d; UPDATE t SET code = %1$d%2$s".formatted(other, row);
+      case 4 ->
+          "UPDATE t SET code = NULL WHERE day = 0 AND code = %1$d; UPDATE t SET code = %1$d%2$s"
+              .formatted(other, row);
       default ->
           "UPDATE t SET id = %1$d%2$s AND NOT EXISTS (SELECT FROM p0 WHERE id = %1$d)"
               .formatted(other, row);
@@ -250,7 +255,8 @@ class RetentionReplayTest {
           .getChange(ownerId)
           .dropPartition(
               "p0",
-              connection -> Jdbc.execute(connection, "DROP TABLE " + table.getLiveNamespace() + ".p0"));
+              connection ->
+                  Jdbc.execute(connection, "DROP TABLE " + table.getLiveNamespace() + ".p0"));
       Partition successor = new Partition(0, "p0", 0, 1, 0);
       TableDdl liveDdl = new TableDdl(table.getLiveNamespace(), "t");
       fixture

@@ -1,10 +1,10 @@
 package dev.lockstep.shard.control;
 
-import dev.lockstep.core.model.ChangePlan;
-import dev.lockstep.core.model.Move;
 import dev.lockstep.client.MoveMethods.HandoffSource;
 import dev.lockstep.core.model.ChangeGroup;
+import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Move;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -45,7 +45,8 @@ final class HandoffBarrier {
                         : findIntent.apply(id).stream())
             .flatMap(
                 member ->
-                    listSourceIds(member.plan()).map(shardId -> new HandoffSource(member.changeId(), shardId)))
+                    listSourceIds(member.plan())
+                        .map(shardId -> new HandoffSource(member.changeId(), shardId)))
             .distinct()
             .toList();
   }

@@ -1,8 +1,5 @@
 package dev.lockstep.shard.control;
 
-import dev.lockstep.postgres.change.BuildProgress.Failure;
-import dev.lockstep.postgres.change.SourceChange;
-import dev.lockstep.postgres.change.TargetChange;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.Decision;
@@ -18,10 +15,10 @@ import dev.lockstep.core.participant.Participant;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.PeerServers;
+import dev.lockstep.postgres.change.SourceChange;
+import dev.lockstep.postgres.change.TargetChange;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
-import dev.lockstep.postgres.change.move.MoveSourceChange;
-import dev.lockstep.postgres.change.move.MoveTargetChange;
 import dev.lockstep.postgres.state.StoredState;
 import java.sql.SQLException;
 import java.util.Objects;
@@ -87,12 +84,14 @@ final class LocalChange {
 
   /** Requires {@link #isSource}. */
   SourceChange getSource() {
- return execution.findLayer(SourceChange.class).orElseThrow();
- }
+    return execution.findLayer(SourceChange.class).orElseThrow();
+  }
 
   Optional<TargetChange> findTarget() {
- return execution.findLayer(TargetChange.class).filter(_ -> getIntent().plan().isTarget(getIntent().shardId()));
- }
+    return execution
+        .findLayer(TargetChange.class)
+        .filter(_ -> getIntent().plan().isTarget(getIntent().shardId()));
+  }
 
   void close() {
     loadMonitor.close();

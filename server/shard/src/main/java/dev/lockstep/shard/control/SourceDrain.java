@@ -1,6 +1,5 @@
 package dev.lockstep.shard.control;
 
-import java.util.stream.Stream;
 import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.MoveMethods.HandoffSource;
 import dev.lockstep.core.SqlState;
@@ -17,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

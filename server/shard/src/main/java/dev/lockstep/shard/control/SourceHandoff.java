@@ -1,6 +1,5 @@
 package dev.lockstep.shard.control;
 
-import dev.lockstep.postgres.change.SourceChange;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -17,8 +16,8 @@ import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.SourceChange;
 import dev.lockstep.postgres.change.SwapGate;
-import dev.lockstep.postgres.change.move.MoveSourceChange;
 import dev.lockstep.postgres.state.StateStore;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -172,8 +172,8 @@ public final class ChangeCleanup {
   }
 
   /**
-   * Drops each large partition in its own transaction, because a commit frees all of its
-   * files at once, on the primary and in the replay of each standby.
+   * Drops each large partition in its own transaction, because a commit frees all of its files at
+   * once, on the primary and in the replay of each standby.
    */
   public void dropLargePartitions(String namespaceName, boolean followsMoves)
       throws SQLException, InterruptedException {

@@ -1,7 +1,5 @@
 package dev.lockstep.postgres.change.engine;
 
-import dev.lockstep.postgres.change.retain.RetainingChange;
-import dev.lockstep.postgres.change.retain.ReverseChange;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
@@ -36,6 +34,8 @@ import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.NewDependencies;
 import dev.lockstep.postgres.change.repack.RepackChange;
+import dev.lockstep.postgres.change.retain.RetainingChange;
+import dev.lockstep.postgres.change.retain.ReverseChange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -133,8 +133,8 @@ public final class ChangeEngine {
    *
    * @param adoptedNamespace the namespace of an adopted table, or null
    */
-  public ChangeExecution openExecution(Intent intent, @Nullable String adoptedNamespace, PeerServers peers)
-      throws SQLException {
+  public ChangeExecution openExecution(
+      Intent intent, @Nullable String adoptedNamespace, PeerServers peers) throws SQLException {
     ChangePlan plan = intent.plan();
     TableLayout layout = getLayout(intent, adoptedNamespace);
     if (plan.restoresTables()) {
@@ -144,7 +144,9 @@ public final class ChangeEngine {
         plan.isTarget(intent.shardId()) || plan.isScheduled()
             ? openTargetChange(intent, peers)
             : openChange(intent.withShardPlan(), adoptedNamespace);
-    return plan.retainsTables() ? new RetainingChange(execution, environment, intent, layout) : execution;
+    return plan.retainsTables()
+        ? new RetainingChange(execution, environment, intent, layout)
+        : execution;
   }
 
   /**

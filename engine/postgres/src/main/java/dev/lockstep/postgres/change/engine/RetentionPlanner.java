@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.engine;
 
-import dev.lockstep.postgres.change.retain.ReversePlanner;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Retention;
@@ -13,6 +12,7 @@ import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.inverse.InverseDdlPlanner;
+import dev.lockstep.postgres.change.retain.ReversePlanner;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -12,8 +12,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 
 /**
- * Refuses the writes that bypass the table's gate, from a handoff to the end
- * of its vote. Every method runs in the caller's transaction.
+ * Refuses the writes that bypass the table's gate, from a handoff to the end of its vote. Every
+ * method runs in the caller's transaction.
  */
 public record DirectWriteFence(TableLayout layout) {
   /** Returns the statements that create the trigger. {@link #allowWrites} must precede them. */
@@ -36,7 +36,13 @@ public record DirectWriteFence(TableLayout layout) {
    * lock.
    */
   public void refuseWrites(Connection connection, String reason) throws SQLException {
-    Jdbc.execute(connection, CaptureTriggers.buildFunction(getFunction(), "", "BEGIN RAISE EXCEPTION 'cannot write to \"%%\": %s', TG_TABLE_NAME USING ERRCODE = '55006'; END".formatted(reason)));
+    Jdbc.execute(
+        connection,
+        CaptureTriggers.buildFunction(
+            getFunction(),
+            "",
+            "BEGIN RAISE EXCEPTION 'cannot write to \"%%\": %s', TG_TABLE_NAME USING ERRCODE = '55006'; END"
+                .formatted(reason)));
   }
 
   public void allowWrites(Connection connection) throws SQLException {

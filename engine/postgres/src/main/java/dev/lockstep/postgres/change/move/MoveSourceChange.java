@@ -1,12 +1,10 @@
 package dev.lockstep.postgres.change.move;
 
-import dev.lockstep.postgres.change.SourceChange;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.ProtocolTimeouts;
-import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeConnections;
@@ -17,6 +15,7 @@ import dev.lockstep.postgres.change.ForwardingChange;
 import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.SourceChange;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableIndexes;

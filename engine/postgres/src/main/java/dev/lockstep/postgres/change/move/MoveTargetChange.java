@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.move;
 
-import dev.lockstep.postgres.change.TargetChange;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
@@ -20,6 +19,7 @@ import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.TargetChange;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.build.context.BuildFailures;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints;
@@ -146,7 +146,7 @@ public final class MoveTargetChange extends ForwardingChange implements TargetCh
   }
 
   /** See {@link IncomingBuild#drainSource}. */
-@Override
+  @Override
   public void drainSource(int sourceShardId, String serverRun, boolean last)
       throws SQLException, InterruptedException {
     List<Move> drained =

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.move;
 
-import dev.lockstep.postgres.change.SourceChange;
 import static dev.lockstep.core.Sql.joinIdentifiers;
 import static dev.lockstep.core.Sql.quoteLiteral;
 
@@ -11,6 +10,7 @@ import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.SourceChange;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.build.replay.BacklogTrend;

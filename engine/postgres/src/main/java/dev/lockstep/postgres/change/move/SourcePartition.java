@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.move;
 
-import dev.lockstep.postgres.change.SourceChange;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
@@ -8,6 +7,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.SourceChange;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.build.copy.BinaryCopy;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints.BlockRange;
@@ -23,7 +23,6 @@ record SourcePartition(
     Move move,
     MoveTemplate template,
     CaptureOwnership ownership) {
-  
 
   private static final String QUERY_CAPTURE =
       """
@@ -76,7 +75,8 @@ record SourcePartition(
 
   /** Returns the server run as an expression that is null once another move owns the log. */
   String buildOwnedServerRun() {
-    return "CASE WHEN %s THEN %s END".formatted(ownership.buildCondition(move), SourceChange.SERVER_RUN);
+    return "CASE WHEN %s THEN %s END"
+        .formatted(ownership.buildCondition(move), SourceChange.SERVER_RUN);
   }
 
   /** Returns the connections to the source's primary. */

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A target's connections to the primary and the standbys of one source shard. Thread-safe. */
 final class SourceServers implements AutoCloseable {
-  
 
   /** About 3,000 writes per second. */
   private static final double BUSY_WAL_BYTES_PER_SECOND = 1 << 20;
@@ -92,8 +91,7 @@ final class SourceServers implements AutoCloseable {
     this.layout = layout;
     this.settings = new HashMap<>(planSettings.values());
     settings.putAll(PeerServers.SOURCE_TIMEOUTS);
-    this.primary =
-        peers.createConnections(shardId, layout, planSettings);
+    this.primary = peers.createConnections(shardId, layout, planSettings);
     this.bulkPrimary = createBulkConnections(() -> peers.openConnection(shardId));
   }
 

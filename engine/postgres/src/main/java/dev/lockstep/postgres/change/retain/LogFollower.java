@@ -1,28 +1,29 @@
 package dev.lockstep.postgres.change.retain;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
-import dev.lockstep.postgres.change.ChangeConnections;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import java.time.Duration;
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.InvalidRow;
-import java.util.List;
 import dev.lockstep.core.model.Move;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
-import java.util.Queue;
-import java.util.concurrent.locks.ReentrantLock;
-import java.sql.SQLException;
 import dev.lockstep.postgres.change.SourceChange;
 import dev.lockstep.postgres.change.SqlFailures;
-import dev.lockstep.core.SqlState;
-import java.util.function.Supplier;
 import dev.lockstep.postgres.change.VerbatimSql;
-import static java.util.stream.Collectors.joining;
 import dev.lockstep.postgres.change.retain.RetentionState.PartitionRecord;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the retained partitions current whose live partitions are on one shard. Thread-safe. */
 @SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
@@ -160,7 +161,8 @@ final class LogFollower implements AutoCloseable {
       ReverseReplay current = loadReplay();
       List<LivePartition> partitions = readLivePartitions(serverRun);
       Queue<LivePartition> written =
-          new ConcurrentLinkedQueue<>(partitions.stream().filter(LivePartition::hasEntries).toList());
+          new ConcurrentLinkedQueue<>(
+              partitions.stream().filter(LivePartition::hasEntries).toList());
       AtomicBoolean isComplete = new AtomicBoolean(true);
       ParallelTasks.runTasks(
           Math.clamp(written.size(), 1, WORKER_COUNT),
@@ -232,7 +234,10 @@ final class LogFollower implements AutoCloseable {
                                 filter),
                         row ->
                             new LivePartition(
-                                row.getString(1), row.getLong(2), row.getBoolean(3), row.getString(4))));
+                                row.getString(1),
+                                row.getLong(2),
+                                row.getBoolean(3),
+                                row.getString(4))));
     if (partitions.size() < moves.size()
         || partitions.stream()
             .anyMatch(partition -> serverRun != null && !serverRun.equals(partition.serverRun()))) {
@@ -249,7 +254,10 @@ final class LogFollower implements AutoCloseable {
         : current.runRemoteRound(
             getRecord(live),
             new ReverseReplay.RemotePartition(
-                remote.connections(), live.oid(), live.serverRun(), remote.replicationConfirmation()));
+                remote.connections(),
+                live.oid(),
+                live.serverRun(),
+                remote.replicationConfirmation()));
   }
 
   private PartitionRecord getRecord(LivePartition live) {
@@ -265,7 +273,8 @@ final class LogFollower implements AutoCloseable {
             connection ->
                 VerbatimSql.queryList(
                     connection,
-                    QUERY_PENDING_NAMES.formatted(state.getPartitionTable(), state.getPendingTable()),
+                    QUERY_PENDING_NAMES.formatted(
+                        state.getPartitionTable(), state.getPendingTable()),
                     row -> row.getString(1)));
     List<LivePartition> affected =
         partitions.stream().filter(partition -> pendingNames.contains(partition.name())).toList();

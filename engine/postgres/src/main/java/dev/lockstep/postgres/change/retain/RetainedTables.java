@@ -1,26 +1,27 @@
 package dev.lockstep.postgres.change.retain;
 
-import java.util.ArrayList;
-import dev.lockstep.sql.key.BoundCodec;
-import dev.lockstep.postgres.change.capture.CaptureTriggers;
-import dev.lockstep.postgres.change.plan.CheckConstraint;
-import java.sql.Connection;
-import dev.lockstep.postgres.Jdbc;
-import java.util.List;
-import java.util.Optional;
-import dev.lockstep.postgres.change.plan.OwnedSequence;
-import dev.lockstep.postgres.change.plan.RelationDefinition;
-import dev.lockstep.postgres.change.plan.RowTrigger;
-import java.sql.SQLException;
-import dev.lockstep.postgres.change.shadow.SequenceTransfer;
-import dev.lockstep.postgres.change.capture.ShadowGuard;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static dev.lockstep.core.Sql.quoteLiteral;
+
 import dev.lockstep.core.SqlState;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
-import static dev.lockstep.core.Sql.quoteIdentifier;
-import static dev.lockstep.core.Sql.quoteLiteral;
+import dev.lockstep.postgres.change.capture.CaptureTriggers;
+import dev.lockstep.postgres.change.capture.ShadowGuard;
+import dev.lockstep.postgres.change.plan.CheckConstraint;
+import dev.lockstep.postgres.change.plan.OwnedSequence;
+import dev.lockstep.postgres.change.plan.RelationDefinition;
+import dev.lockstep.postgres.change.plan.RowTrigger;
 import dev.lockstep.postgres.change.retain.RetentionState.PartitionRecord;
+import dev.lockstep.postgres.change.shadow.SequenceTransfer;
+import dev.lockstep.sql.key.BoundCodec;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * The DDL on the old hierarchy, which is the shadow of the reverse change. Every method runs in the
@@ -64,7 +65,9 @@ record RetainedTables(RetentionState state) {
     Jdbc.execute(
         connection,
         CaptureTriggers.buildFunction(
-            getGuardFunction(), "", GUARD_BODY.formatted(quoteLiteral(getLayout().workNamespace()))));
+            getGuardFunction(),
+            "",
+            GUARD_BODY.formatted(quoteLiteral(getLayout().workNamespace()))));
   }
 
   /**
@@ -133,7 +136,8 @@ record RetainedTables(RetentionState state) {
             getLayout().getShadowTable());
     if (name.isPresent()) {
       throw new SQLException(
-          "a session outside Lockstep added or removed the live or retained partition " + name.get(),
+          "a session outside Lockstep added or removed the live or retained partition "
+              + name.get(),
           SqlState.NOT_IN_PREREQUISITE_STATE);
     }
   }
@@ -152,7 +156,8 @@ record RetainedTables(RetentionState state) {
     List<OwnedSequence> retainedSequences =
         OwnedSequence.readSequences(connection, layout, layout.getShadowTable());
     ReverseMapping mapping = state.readMapping(connection);
-    for (OwnedSequence live : OwnedSequence.readSequences(connection, layout, layout.getLiveTable())) {
+    for (OwnedSequence live :
+        OwnedSequence.readSequences(connection, layout, layout.getLiveTable())) {
       for (ReverseMapping.Column column :
           mapping.selectColumns(kept -> live.column().equals(kept.newName()))) {
         if (live.isIdentity()) {
@@ -181,7 +186,8 @@ record RetainedTables(RetentionState state) {
   }
 
   private String buildGuardTrigger(String name) {
-    return ShadowGuard.buildTrigger(getLayout(), getLayout().qualifyShadow(name), getGuardFunction());
+    return ShadowGuard.buildTrigger(
+        getLayout(), getLayout().qualifyShadow(name), getGuardFunction());
   }
 
   private String getGuardFunction() {

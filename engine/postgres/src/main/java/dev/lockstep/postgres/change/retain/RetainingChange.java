@@ -1,25 +1,26 @@
 package dev.lockstep.postgres.change.retain;
 
-import dev.lockstep.postgres.change.cutover.ChangeCleanup;
-import dev.lockstep.postgres.change.ChangeConnections;
-import dev.lockstep.postgres.change.ChangeExecution;
-import dev.lockstep.postgres.change.checkpoint.Checkpoints;
-import java.sql.Connection;
-import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import dev.lockstep.postgres.change.ForwardingChange;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.postgres.Jdbc;
-import java.util.Map;
-import java.sql.SQLException;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.ForwardingChange;
 import dev.lockstep.postgres.change.SessionSettings;
-import java.util.Set;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableLayout;
-import dev.lockstep.postgres.TransactionHook;
-import static dev.lockstep.core.Sql.quoteIdentifier;
-import static java.util.Objects.requireNonNull;
+import dev.lockstep.postgres.change.checkpoint.Checkpoints;
+import dev.lockstep.postgres.change.cutover.ChangeCleanup;
 import dev.lockstep.postgres.change.retain.RetentionState.Stage;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Makes the swap of a copy pass the old tables to the {@link ReverseChange}, and start its capture

@@ -1,18 +1,19 @@
 package dev.lockstep.postgres.change.retain;
 
-import java.util.ArrayList;
-import dev.lockstep.postgres.change.capture.CaptureTriggers;
-import java.sql.Connection;
-import dev.lockstep.postgres.change.move.DirectWriteFence;
-import dev.lockstep.postgres.Jdbc;
-import java.util.List;
-import dev.lockstep.postgres.change.checkpoint.PartitionTables;
-import java.sql.SQLException;
-import dev.lockstep.postgres.change.TableLayout;
-import dev.lockstep.postgres.change.VerbatimSql;
-import static java.util.stream.Collectors.joining;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static dev.lockstep.core.Sql.quoteLiteral;
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.capture.CaptureTriggers;
+import dev.lockstep.postgres.change.checkpoint.PartitionTables;
+import dev.lockstep.postgres.change.move.DirectWriteFence;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The triggers that log the writes to the new tables. They convert and check nothing, so that no
@@ -96,7 +97,13 @@ record RetentionCapture(RetentionState state, ReverseMapping mapping) {
     TableLayout layout = state.layout();
     List<String> statements = new ArrayList<>();
     statements.add(
-        buildTrigger(layout, "rows", "AFTER INSERT OR UPDATE OR DELETE", layout.getLiveTable(), "FOR EACH ROW", ""));
+        buildTrigger(
+            layout,
+            "rows",
+            "AFTER INSERT OR UPDATE OR DELETE",
+            layout.getLiveTable(),
+            "FOR EACH ROW",
+            ""));
     // An assignment of the value that the conversion gave is a write too.
     for (ReverseMapping.Column column : listConvertedColumns()) {
       statements.add(
@@ -127,15 +134,22 @@ record RetentionCapture(RetentionState state, ReverseMapping mapping) {
         CaptureTriggers.buildFunction(
             getFunction(layout),
             "",
-            "BEGIN RAISE EXCEPTION 'could not serialize access due to a concurrent revert' USING ERRCODE = '40001'; END"));
+            "BEGIN RAISE EXCEPTION 'could not serialize access due to a concurrent revert' USING"
+                + " ERRCODE = '40001'; END"));
   }
 
   static String buildTruncateTrigger(TableLayout layout, String partitionName) {
-    return buildTrigger(layout, "truncate", "BEFORE TRUNCATE", layout.qualifyLive(partitionName), "", "");
+    return buildTrigger(
+        layout, "truncate", "BEFORE TRUNCATE", layout.qualifyLive(partitionName), "", "");
   }
 
   private static String buildTrigger(
-      TableLayout layout, String suffix, String event, String table, String level, String argument) {
+      TableLayout layout,
+      String suffix,
+      String event,
+      String table,
+      String level,
+      String argument) {
     return "CREATE TRIGGER %1$s %2$s ON %3$s %4$s EXECUTE FUNCTION %5$s(%6$s); ALTER TABLE %3$s ENABLE ALWAYS TRIGGER %1$s"
         .formatted(
             quoteIdentifier(layout.getTemporaryName(suffix)),

@@ -1,12 +1,12 @@
 package dev.lockstep.postgres.change.retain;
 
-import dev.lockstep.postgres.change.ChangeConnections;
-import java.util.concurrent.ConcurrentHashMap;
-import java.sql.Connection;
 import dev.lockstep.postgres.Jdbc;
-import java.util.List;
+import dev.lockstep.postgres.change.ChangeConnections;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Vacuums the log of a reverse change, and measures its disk space. One thread samples. */
 final class RetentionMonitor {
@@ -60,7 +60,10 @@ final class RetentionMonitor {
                   state.layout().shadowNamespace(),
                   state.layout().workNamespace());
           for (long oid : droppedOids) {
-            Jdbc.update(connection, "DELETE FROM " + state.getLogTable() + " WHERE partition_oid = ?::oid", oid);
+            Jdbc.update(
+                connection,
+                "DELETE FROM " + state.getLogTable() + " WHERE partition_oid = ?::oid",
+                oid);
             droppedOids.remove(oid);
           }
           vacuumLog(connection);

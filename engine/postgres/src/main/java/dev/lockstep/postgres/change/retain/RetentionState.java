@@ -1,18 +1,19 @@
 package dev.lockstep.postgres.change.retain;
 
-import java.sql.Connection;
-import dev.lockstep.postgres.Jdbc;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+
 import dev.lockstep.common.Json;
-import java.util.List;
-import java.util.Optional;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.util.Set;
-import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.WriterLocks;
-import static dev.lockstep.core.Sql.quoteIdentifier;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * The durable state of a reverse change: tables in its work namespace. Every method runs in the
@@ -176,7 +177,9 @@ record RetentionState(TableLayout layout) {
       throws SQLException {
     Jdbc.update(
         connection,
-        "UPDATE " + getPartitionTable() + " SET applied_positions = ?::int8multirange WHERE name = ?",
+        "UPDATE "
+            + getPartitionTable()
+            + " SET applied_positions = ?::int8multirange WHERE name = ?",
         positions,
         name);
   }

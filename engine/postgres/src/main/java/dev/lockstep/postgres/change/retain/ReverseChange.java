@@ -1,58 +1,58 @@
 package dev.lockstep.postgres.change.retain;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.lockstep.postgres.change.build.context.BuildFailures;
-import dev.lockstep.postgres.change.BuildProgress;
-import dev.lockstep.postgres.change.capture.CaptureTriggers;
-import dev.lockstep.postgres.state.CatalogRecords;
-import dev.lockstep.postgres.change.cutover.ChangeCleanup;
-import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
-import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.core.model.ChangePlan;
-import dev.lockstep.postgres.change.checkpoint.Checkpoints;
-import java.util.stream.Collectors;
-import java.sql.Connection;
-import dev.lockstep.postgres.change.move.DirectWriteFence;
-import dev.lockstep.postgres.change.DiskGuard;
-import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import java.time.Duration;
-import java.util.HashMap;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.InvalidRow;
-import java.util.List;
-import dev.lockstep.postgres.change.LockPolicy;
-import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
-import java.util.Map;
 import dev.lockstep.core.model.Move;
-import dev.lockstep.postgres.change.cutover.NamespaceSwap;
-import java.util.Optional;
-import dev.lockstep.postgres.change.cutover.OwnedHosting;
-import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.DiskGuard;
+import dev.lockstep.postgres.change.LockPolicy;
+import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.PeerServers;
-import dev.lockstep.common.PeriodicTask;
-import java.util.function.Predicate;
-import java.sql.SQLException;
 import dev.lockstep.postgres.change.SessionSettings;
-import java.util.Set;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SourceChange;
-import dev.lockstep.core.SqlState;
-import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.change.SwapBlockerMonitor;
 import dev.lockstep.postgres.change.SwapGate;
-import dev.lockstep.postgres.change.cutover.SwapMethod;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.TargetChange;
-import dev.lockstep.postgres.TransactionHook;
-import java.util.TreeMap;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
+import dev.lockstep.postgres.change.build.context.BuildFailures;
+import dev.lockstep.postgres.change.capture.CaptureTriggers;
+import dev.lockstep.postgres.change.checkpoint.Checkpoints;
+import dev.lockstep.postgres.change.cutover.ChangeCleanup;
+import dev.lockstep.postgres.change.cutover.NamespaceSwap;
+import dev.lockstep.postgres.change.cutover.OwnedHosting;
+import dev.lockstep.postgres.change.cutover.SwapMethod;
+import dev.lockstep.postgres.change.move.DirectWriteFence;
 import dev.lockstep.postgres.change.retain.RetentionState.PartitionRecord;
 import dev.lockstep.postgres.change.retain.RetentionState.Stage;
+import dev.lockstep.postgres.state.CatalogRecords;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the old tables of a committed copy current, and swaps them back. A {@link RetainingChange}
@@ -154,7 +154,8 @@ public final class ReverseChange implements ChangeExecution, SourceChange, Targe
   @Override
   public void begin(TransactionHook hook) throws SQLException {
     throw new SQLException(
-        "this shard did not retain the tables that change %s swaps back".formatted(intent.changeId()),
+        "this shard did not retain the tables that change %s swaps back"
+            .formatted(intent.changeId()),
         SqlState.DATA_CORRUPTED);
   }
 
@@ -388,10 +389,12 @@ public final class ReverseChange implements ChangeExecution, SourceChange, Targe
     }
     if (stage != Stage.SWAPPED && stage != Stage.ABORTED) {
       throw new SQLException(
-          "change %s has the stage %s, expected SWAPPED or ABORTED".formatted(intent.changeId(), stage),
+          "change %s has the stage %s, expected SWAPPED or ABORTED"
+              .formatted(intent.changeId(), stage),
           SqlState.NOT_IN_PREREQUISITE_STATE);
     }
-    String namespace = stage == Stage.SWAPPED ? layout.retiredNamespace() : layout.shadowNamespace();
+    String namespace =
+        stage == Stage.SWAPPED ? layout.retiredNamespace() : layout.shadowNamespace();
     cleanup.dropLargePartitions(namespace, stage == Stage.SWAPPED && !plan.moves().isEmpty());
     cleanup.dropNamespace(namespace, _ -> {});
     cleanup.dropTriggers();

@@ -1,23 +1,24 @@
 package dev.lockstep.postgres.change.retain;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import dev.lockstep.postgres.change.plan.ColumnDefinition;
-import dev.lockstep.postgres.change.plan.ColumnLineage;
-import java.sql.Connection;
-import java.util.function.Function;
-import dev.lockstep.postgres.Jdbc;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import dev.lockstep.postgres.change.plan.RowMapping;
-import java.sql.SQLException;
-import dev.lockstep.postgres.change.SqlFailures;
-import dev.lockstep.postgres.change.TableLayout;
-import static java.util.stream.Collectors.joining;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.plan.ColumnDefinition;
+import dev.lockstep.postgres.change.plan.ColumnLineage;
+import dev.lockstep.postgres.change.plan.RowMapping;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the columns of the old schema correspond to those of the new one.

@@ -1,29 +1,30 @@
 package dev.lockstep.postgres.change.retain;
 
-import dev.lockstep.postgres.change.plan.AlterAction;
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SessionSettings;
+import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.plan.AlterAction;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
-import java.util.stream.Collectors;
 import dev.lockstep.postgres.change.plan.ColumnDefinition;
-import java.sql.Connection;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
-import dev.lockstep.postgres.Jdbc;
-import java.util.List;
-import java.util.Map;
 import dev.lockstep.postgres.change.plan.PlanConstants;
 import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.RowMapping;
-import java.sql.SQLException;
-import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.plan.ShadowDdl;
-import dev.lockstep.postgres.change.ShardEnvironment;
-import dev.lockstep.postgres.change.SqlFailures;
-import dev.lockstep.core.model.Strategy;
-import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.sql.TokenRange;
-import dev.lockstep.postgres.change.WriterLocks;
-import static java.util.Objects.requireNonNull;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Decides whether the retired tables of a copy can follow the writes to the new ones. */
 public final class ReversePlanner {
@@ -105,7 +106,9 @@ public final class ReversePlanner {
       return isCastOf(connection, tokens.slice(0, castIndex), column)
           && areTypeNames(connection, tokens.sliceFrom(castIndex + 1));
     }
-    if (tokens.size() > 1 && tokens.get(0).isWord("cast") && tokens.sliceFrom(1).isParenthesized()) {
+    if (tokens.size() > 1
+        && tokens.get(0).isWord("cast")
+        && tokens.sliceFrom(1).isParenthesized()) {
       TokenRange content = tokens.getGroupContent(1);
       return isCastOf(connection, content.slice(0, content.findKeywords("as")), column);
     }
@@ -119,10 +122,7 @@ public final class ReversePlanner {
       throws SQLException {
     try {
       Jdbc.queryOne(
-          connection,
-          "SELECT string_to_array(?, '::')::regtype[]",
-          _ -> true,
-          tokens.getText());
+          connection, "SELECT string_to_array(?, '::')::regtype[]", _ -> true, tokens.getText());
       return true;
     } catch (SQLException failure) {
       if (SqlFailures.isTransient(failure)) {

@@ -1,22 +1,23 @@
 package dev.lockstep.postgres.change.retain;
 
-import dev.lockstep.postgres.change.build.copy.BinaryCopy;
-import java.util.function.BooleanSupplier;
-import dev.lockstep.postgres.change.ChangeConnections;
-import java.sql.Connection;
-import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import static dev.lockstep.core.Sql.quoteLiteral;
+
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.postgres.Jdbc;
-import java.util.List;
-import java.util.Optional;
-import java.sql.SQLException;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.SourceChange;
 import dev.lockstep.postgres.change.SqlFailures;
-import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
-import static dev.lockstep.core.Sql.quoteLiteral;
+import dev.lockstep.postgres.change.build.copy.BinaryCopy;
 import dev.lockstep.postgres.change.retain.RetentionState.PartitionRecord;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * Applies each log entry exactly once to a retained partition of this shard. Thread-safe.
@@ -64,7 +65,8 @@ record ReverseReplay(ChangeConnections connections, ReverseStatements statements
                       statements.buildBatchQuery(
                           partition.name(), partition.liveOid(), MAX_ENTRY_COUNT)));
           Jdbc.execute(
-              connection, statements.buildLogDelete(partition.liveOid(), readPositions(connection)));
+              connection,
+              statements.buildLogDelete(partition.liveOid(), readPositions(connection)));
           return applyBatch(connection, partition.name());
         });
   }
@@ -122,11 +124,13 @@ record ReverseReplay(ChangeConnections connections, ReverseStatements statements
             row -> row.getString(1));
     if (!serverRun.equals(remote.serverRun())) {
       throw new SQLException(
-          "the server of live partition " + name + " has restarted", SqlState.SERIALIZATION_FAILURE);
+          "the server of live partition " + name + " has restarted",
+          SqlState.SERIALIZATION_FAILURE);
     }
     BinaryCopy.exportBatches(
         source,
-        BinaryCopy.limitRowSize(statements.buildBatchQuery(name, remote.liveOid(), MAX_ENTRY_COUNT)),
+        BinaryCopy.limitRowSize(
+            statements.buildBatchQuery(name, remote.liveOid(), MAX_ENTRY_COUNT)),
         TRANSFER_BYTES,
         (rows, _) -> copy.importRows(rows));
     source.setAutoCommit(true);
@@ -152,7 +156,8 @@ record ReverseReplay(ChangeConnections connections, ReverseStatements statements
           if (beginRound(connection, partition).isEmpty()) {
             return false;
           }
-          long initialCount = VerbatimSql.queryOne(connection, queryDeletionCount, row -> row.getLong(1));
+          long initialCount =
+              VerbatimSql.queryOne(connection, queryDeletionCount, row -> row.getLong(1));
           Jdbc.execute(
               connection, statements.buildPendingInsert(partition.name(), true, MAX_RETRY_COUNT));
           return VerbatimSql.queryOne(connection, queryDeletionCount, row -> row.getLong(1))
@@ -201,7 +206,8 @@ record ReverseReplay(ChangeConnections connections, ReverseStatements statements
       return true;
     }
     RowHistory history = new RowHistory(entries.size());
-    entries.forEach(entry -> history.applyEntry(entry.kind(), entry.keyNumber(), entry.writeMask()));
+    entries.forEach(
+        entry -> history.applyEntry(entry.kind(), entry.keyNumber(), entry.writeMask()));
     Jdbc.execute(connection, statements.buildRemoval(name, history) + "SAVEPOINT batch");
     try {
       VerbatimSql.executeAll(

@@ -1,24 +1,25 @@
 package dev.lockstep.postgres.change.retain;
 
-import java.util.function.BiFunction;
-import java.util.stream.Collectors;
-import dev.lockstep.postgres.change.plan.ColumnDefinition;
-import java.sql.Connection;
-import java.util.function.Function;
-import dev.lockstep.core.model.InvalidRow;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Predicate;
-import dev.lockstep.postgres.change.build.replay.ReplayStatements;
-import java.sql.SQLException;
-import dev.lockstep.core.Sql;
-import dev.lockstep.postgres.change.SqlFailures;
-import static java.util.stream.Collectors.joining;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static dev.lockstep.core.Sql.quoteLiteral;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.InvalidRow;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.build.replay.ReplayStatements;
+import dev.lockstep.postgres.change.plan.ColumnDefinition;
 import dev.lockstep.postgres.change.retain.ReverseMapping.Column;
 import dev.lockstep.postgres.change.retain.ReverseMapping.Effect;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The SQL that replays a batch of log entries on a retained partition.
@@ -131,9 +132,19 @@ record ReverseStatements(
   /** COALESCE with NULL gives a domain's base type, whose columns can be null. */
   String buildPendingTable(String newTable, String oldTable) {
     String fields =
-        listFields("key", (column, name) -> "coalesce(live.%s, NULL) AS %s".formatted(column.quoteNewName(), name))
-            + listFields("new", (column, name) -> "coalesce(live.%s, NULL) AS %s".formatted(column.quoteNewName(), name))
-            + listFields("old", (column, name) -> "coalesce(retained.%s, NULL) AS %s".formatted(quoteIdentifier(column.oldName()), name));
+        listFields(
+                "key",
+                (column, name) ->
+                    "coalesce(live.%s, NULL) AS %s".formatted(column.quoteNewName(), name))
+            + listFields(
+                "new",
+                (column, name) ->
+                    "coalesce(live.%s, NULL) AS %s".formatted(column.quoteNewName(), name))
+            + listFields(
+                "old",
+                (column, name) ->
+                    "coalesce(retained.%s, NULL) AS %s"
+                        .formatted(quoteIdentifier(column.oldName()), name));
     return CREATE_PENDING_TABLE.formatted(
         state.getPendingTable(), fields.substring(1), newTable, oldTable, joinKeyFields());
   }
@@ -169,7 +180,8 @@ record ReverseStatements(
         state.layout().qualifyShadow(name),
         buildKeyMatch(column -> "retained." + quoteIdentifier(column.oldName()), "batch"),
         listFields(
-            "old", (column, field) -> "retained." + quoteIdentifier(column.oldName()) + " AS " + field),
+            "old",
+            (column, field) -> "retained." + quoteIdentifier(column.oldName()) + " AS " + field),
         state.getPendingTable(),
         buildKeyMatch(column -> "pending." + mapping.getFieldName("key", column), "batch"),
         quoteLiteral(name),
@@ -217,7 +229,9 @@ record ReverseStatements(
 
   private String buildRowQuery(String name, String states) {
     return QUERY_ROWS.formatted(
-        quoteLiteral(name) + "::text", listNames("key") + listNames("new") + listNames("old"), states);
+        quoteLiteral(name) + "::text",
+        listNames("key") + listNames("new") + listNames("old"),
+        states);
   }
 
   private String buildInsert(String name, String from) {
@@ -251,7 +265,11 @@ record ReverseStatements(
     return mapping.selectColumns(Column::isKey).stream()
         .map(
             column ->
-                leftValue.apply(column) + " = " + rightAlias + "." + mapping.getFieldName("key", column))
+                leftValue.apply(column)
+                    + " = "
+                    + rightAlias
+                    + "."
+                    + mapping.getFieldName("key", column))
         .collect(joining(" AND "));
   }
 

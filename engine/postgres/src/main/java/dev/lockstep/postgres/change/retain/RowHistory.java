@@ -1,9 +1,10 @@
 package dev.lockstep.postgres.change.retain;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import static java.util.stream.Collectors.joining;
+
+import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Follows each retained row through one batch of log entries: to its final key, and through the

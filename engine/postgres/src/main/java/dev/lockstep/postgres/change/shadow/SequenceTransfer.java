@@ -57,10 +57,10 @@ public final class SequenceTransfer {
         Jdbc.execute(
             connection,
             "SELECT setval(%s, last_value) FROM %s".formatted(quoteLiteral(shadow), live));
-statements.addAll(buildIdentityTransfer(live, shadow));
-} else {
-statements.add("DROP SEQUENCE " + shadow);
-statements.addAll(buildSerialTransfer(layout, sequence.name(), sequence.column()));
+        statements.addAll(buildIdentityTransfer(live, shadow));
+      } else {
+        statements.add("DROP SEQUENCE " + shadow);
+        statements.addAll(buildSerialTransfer(layout, sequence.name(), sequence.column()));
       }
     }
     return statements;
@@ -72,12 +72,12 @@ statements.addAll(buildSerialTransfer(layout, sequence.name(), sequence.column()
    */
   public static List<String> buildIdentityTransfer(String live, String shadow) {
     return List.of(
-                "ALTER SEQUENCE " + live + " NO CYCLE",
-                buildPositionTransfer(live, shadow),
-                "SELECT setval(seqrelid, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END)"
-                    + " FROM pg_sequence WHERE seqrelid = "
-                    + quoteLiteral(live)
-                    + "::regclass");
+        "ALTER SEQUENCE " + live + " NO CYCLE",
+        buildPositionTransfer(live, shadow),
+        "SELECT setval(seqrelid, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END)"
+            + " FROM pg_sequence WHERE seqrelid = "
+            + quoteLiteral(live)
+            + "::regclass");
   }
 
   /** Returns the statements that give the live sequence {@code name} to the shadow's column. */
@@ -85,18 +85,14 @@ statements.addAll(buildSerialTransfer(layout, sequence.name(), sequence.column()
     String live = layout.qualifyLive(name);
     String shadow = layout.qualifyShadow(name);
     return List.of(
-                
-                "ALTER SEQUENCE " + live + " OWNED BY NONE",
-                "ALTER SEQUENCE "
-                    + live
-                    + " SET SCHEMA "
-                    + quoteIdentifier(layout.shadowNamespace()),
-                "ALTER SEQUENCE "
-                    + shadow
-                    + " OWNED BY "
-                    + layout.getShadowTable()
-                    + "."
-                    + quoteIdentifier(column));
+        "ALTER SEQUENCE " + live + " OWNED BY NONE",
+        "ALTER SEQUENCE " + live + " SET SCHEMA " + quoteIdentifier(layout.shadowNamespace()),
+        "ALTER SEQUENCE "
+            + shadow
+            + " OWNED BY "
+            + layout.getShadowTable()
+            + "."
+            + quoteIdentifier(column));
   }
 
   /** The swap must not fail, so a position outside the new type's range exhausts the sequence. */
