@@ -5,17 +5,18 @@ import dev.lockstep.client.MoveSummary;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeProgress;
-import dev.lockstep.core.model.ChangeState;
-import dev.lockstep.core.model.TimelineEvent;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One change as the dashboard displays it.
  *
- * @param partitions each table's current partitions in key order; for a plain move, its partition
+ * @param partitions each table's current partitions in key order; for a plain move, its partition.
+ *     The record of an ended change does not list them, so it has only those that it moved or
+ *     failed on.
  * @param endMillis the time of the last event, or the current time if the change is running
  */
 record ChangeView(
@@ -30,20 +31,13 @@ record ChangeView(
 
   static ChangeView of(
       List<Change> members, @Nullable ChangeProgress progress, Catalog catalog, long nowMillis) {
-    Change change = members.getFirst();
-    // The timestamps come from the clocks of several hosts, so they are not monotonic.
-    var times =
-        change.events().stream().mapToLong(TimelineEvent::timestampMillis).summaryStatistics();
-    long startMillis = times.getMin();
-    long endMillis =
-        change.state() == ChangeState.RUNNING
-            ? Math.max(nowMillis, times.getMax())
-            : times.getMax();
     ChangeStatus status = ChangeStatus.of(members, progress);
+    ChangePeriod period = ChangePeriod.of(status, nowMillis);
     Map<String, Integer> targetsByName =
         status.moves().stream()
             .collect(Collectors.toMap(MoveSummary::partition, MoveSummary::targetShardId));
-    boolean isPlainMove = status.statements().isEmpty();
+    boolean hasAllPartitions = !status.isFinal() && !status.statements().isEmpty();
+    String reason = Objects.requireNonNullElse(status.reason(), "");
     return new ChangeView(
         status,
         status.getActivity(),
@@ -51,7 +45,11 @@ record ChangeView(
         members.stream()
             .flatMap(member -> catalog.findTable(member.tableId()).stream())
             .flatMap(table -> table.partitions().stream())
-            .filter(partition -> !isPlainMove || targetsByName.containsKey(partition.name()))
+            .filter(
+                partition ->
+                    hasAllPartitions
+                        || targetsByName.containsKey(partition.name())
+                        || reason.contains("partition " + partition.name() + ":"))
             .map(
                 partition ->
                     new PartitionLabel(
@@ -59,7 +57,7 @@ record ChangeView(
                         partition.name(),
                         targetsByName.getOrDefault(partition.name(), partition.shardId())))
             .toList(),
-        startMillis,
-        endMillis);
+        period.startMillis(),
+        period.endMillis());
   }
 }

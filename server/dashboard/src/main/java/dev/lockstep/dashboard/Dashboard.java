@@ -24,8 +24,9 @@ public final class Dashboard implements AutoCloseable {
             context.rpcClient(),
             new MetadataClient(context.cluster(), context.rpcClient()));
     server = createServer(context);
-    sampler = new WriteSampler(context.metrics());
-    context.rpcServer().register(WriteSampler.GET_SAMPLES, _ -> sampler.getSamples());
+    sampler = new WriteSampler(context.metrics(), context.dataDirectory());
+    context.rpcServer().register(WriteSampler.GET_SAMPLES, _ -> sampler.getRecentSamples());
+    context.rpcServer().register(WriteSampler.SUM_SAMPLES, sampler::sumSamples);
     LoginSessions sessions =
         new LoginSessions(() -> context.credentials().getPasswords().operator());
     server.createContext("/", new RequestHandler(sessions, new DashboardApi(connection)));

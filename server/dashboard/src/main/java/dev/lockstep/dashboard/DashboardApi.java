@@ -36,6 +36,7 @@ final class DashboardApi {
   private static final int HISTORY_PAGE_SIZE = 20;
   private static final Pattern HISTORY_PATH = Pattern.compile("history/([0-9]{1,6})");
   private static final String CHANGE_PREFIX = "changes/";
+  private static final String IMPACT_PREFIX = "impact/";
 
   private final ClusterConnection connection;
   private final CatalogCache catalog;
@@ -73,6 +74,10 @@ final class DashboardApi {
     if (path.startsWith(CHANGE_PREFIX)) {
       return readChange(path.substring(CHANGE_PREFIX.length()));
     }
+    if (path.startsWith(IMPACT_PREFIX)) {
+      List<Change> members = readMembers(path.substring(IMPACT_PREFIX.length()));
+      return WriteImpact.readImpact(connection.rpcClient(), ChangeStatus.of(members, null), true);
+    }
     Matcher historyPath = HISTORY_PATH.matcher(path);
     if (historyPath.matches()) {
       return readHistory(Integer.parseInt(historyPath.group(1)));
@@ -108,11 +113,16 @@ final class DashboardApi {
   }
 
   /** Unlike a status request, this writes no tombstone for an unknown {@code changeId}. */
-  private ChangeView readChange(String changeId) {
+  private List<Change> readMembers(String changeId) {
     List<Change> members = queryMetadata(new Query.GetChange(changeId)).changes();
     if (members.isEmpty()) {
       throw new NoSuchElementException("change " + changeId + " is not recorded");
     }
+    return members;
+  }
+
+  private ChangeView readChange(String changeId) {
+    List<Change> members = readMembers(changeId);
     Change first = members.getFirst();
     return ChangeView.of(
         members,

@@ -2,6 +2,7 @@ package dev.lockstep.dashboard;
 
 import static dev.lockstep.rpc.Metrics.LATENCY_BOUNDS_SECONDS;
 
+import dev.lockstep.dashboard.WriteHistory.Interval;
 import dev.lockstep.dashboard.WriteSampler.Sample;
 import java.util.Arrays;
 import java.util.List;
@@ -12,10 +13,17 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The write rate and latency of each recent second, over the gateways that answered. */
-record WriteSeries(int answeredGatewayCount, int gatewayCount, List<Point> points) {
-  /** One second. The quantiles are null if {@code writeCount} is 0. See {@link Sample}. */
-  record Point(
+public record WriteSeries(int answeredGatewayCount, int gatewayCount, List<Point> points) {
+  /**
+   * The {@code secondCount} seconds before {@code timeMillis}. The quantiles are null if {@code
+   * writeCount} is 0. See {@link Sample}.
+   *
+   * @param coverage the fraction of all gateways' time in this period for which there are samples
+   */
+  public record Point(
       long timeMillis,
+      long secondCount,
+      double coverage,
       long writeCount,
       @Nullable Double p50Millis,
       @Nullable Double p99Millis,
@@ -35,28 +43,33 @@ record WriteSeries(int answeredGatewayCount, int gatewayCount, List<Point> point
         responses.size(),
         gatewayCount,
         samplesBySecond.entrySet().stream()
-            .map(entry -> createPoint(entry.getKey(), entry.getValue()))
+            .map(
+                entry ->
+                    createPoint(
+                        new Interval(entry.getKey() - 1, entry.getKey()),
+                        entry.getValue(),
+                        gatewayCount))
             .toList());
   }
 
-  private static Point createPoint(long epochSecond, List<Sample> samples) {
-    long[] counts = new long[LATENCY_BOUNDS_SECONDS.size() + 1];
-    Map<String, Long> errorCounts = new TreeMap<>();
-    for (Sample sample : samples) {
-      for (int index = 0; index < sample.bucketCounts().size(); index++) {
-        counts[index] += sample.bucketCounts().get(index);
-      }
-      sample.errorCounts().forEach((state, count) -> errorCounts.merge(state, count, Long::sum));
-    }
+  /** {@code samples} are those of the gateways that have one for {@code interval}. */
+  static Point createPoint(Interval interval, List<Sample> samples, int gatewayCount) {
+    Sample sum = Sample.sumConcurrent(interval.endSecond(), samples);
+    long[] counts = sum.bucketCounts().stream().mapToLong(Long::longValue).toArray();
     long writeCount = Arrays.stream(counts).sum();
+    long secondCount = interval.endSecond() - interval.startSecond();
     return new Point(
-        epochSecond * 1_000,
+        interval.endSecond() * 1_000,
+        secondCount,
+        secondCount == 0
+            ? 1
+            : Math.min(1, (double) sum.secondCount() / secondCount / Math.max(1, gatewayCount)),
         writeCount,
         writeCount == 0 ? null : interpolateMillis(counts, 0.50 * writeCount),
         writeCount == 0 ? null : interpolateMillis(counts, 0.99 * writeCount),
-        samples.stream().mapToLong(Sample::failedCount).sum(),
-        samples.stream().mapToLong(Sample::blockedCount).sum(),
-        errorCounts);
+        sum.failedCount(),
+        sum.blockedCount(),
+        sum.errorCounts());
   }
 
   /** Returns the latency at {@code rank}, assuming a uniform distribution within its bucket. */

@@ -1,6 +1,6 @@
 // The summary of the selected change.
 
-import {createElement, formatConstant, formatCount, formatDuration, getElement, setChildren} from './dom.js';
+import {createFigure, formatConstant, formatCount, formatDuration, getElement, setChildren} from './dom.js';
 import {describeBlockedOperation} from './nodes.js';
 
 export const isFinal = ({state}) => state === 'COMMITTED' || state === 'ABORTED';
@@ -76,13 +76,16 @@ function listFigures({status, activity, percentKnown, startMillis, endMillis}) {
     ['Rows', hasRows && `${formatCount(progress.copiedRows)} of ${formatCount(progress.totalRows)}`],
     ['Rate', hasRows && isBuilding && progress.rowsPerSecond > 0 && `${formatCount(progress.rowsPerSecond)} rows/s`],
     ['Elapsed', duration],
-    ['Remaining', isBuilding && (progress?.etaSeconds ? formatDuration(progress.etaSeconds) : 'unknown')],
+    ['Remaining', isBuilding && describeRemainingTime(progress)],
     ['Controls', describeControls(controls)],
   ];
 }
 
-function createFigure([label, value]) {
-  return createElement('div', {}, createElement('dt', {}, label), createElement('dd', {}, value));
+function describeRemainingTime(progress) {
+  if (progress?.etaSeconds) {
+    return formatDuration(progress.etaSeconds);
+  }
+  return {NOT_CONVERGING: 'not converging', INVALID_ROWS: 'until rows are corrected'}[progress?.condition] ?? 'unknown';
 }
 
 function describeControls({paused, maxRowsPerSecond, postponed}) {
@@ -92,14 +95,6 @@ function describeControls({paused, maxRowsPerSecond, postponed}) {
   return [paused && 'paused', throttle, postponed && 'cutover postponed'].filter(Boolean).join(', ');
 }
 
-function describeCondition({reason, waitingFor, progress}) {
-  const slowestShards = (progress?.slowestShards ?? [])
-    .map(({shardId, percent}) =>
-      `${shardId} (${progress.unknownShardIds.includes(shardId) ? 'unknown' : `${Math.floor(percent)}%`})`)
-    .join(', ');
-  return [
-    reason && `Reason: ${reason}`,
-    waitingFor && `Waiting for ${waitingFor}`,
-    slowestShards && `Slowest shards: ${slowestShards}`,
-  ].filter(Boolean).join('\n');
+function describeCondition({reason, waitingFor}) {
+  return [reason && `Reason: ${reason}`, waitingFor && `Waiting for ${waitingFor}`].filter(Boolean).join('\n');
 }

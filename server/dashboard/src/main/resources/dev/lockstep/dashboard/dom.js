@@ -1,6 +1,7 @@
 // Element construction and formatting. Strings always become text nodes, never markup.
 
 const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
+const MAX_UNDATED_AXIS_MILLIS = 12 * 3_600_000;
 
 export const getElement = (id) => document.getElementById(id);
 
@@ -20,6 +21,10 @@ function fillElement(element, attributes, children) {
 
 export function createRow(...cells) {
   return createElement('tr', {}, ...cells.map((cell) => createElement('td', {}, cell)));
+}
+
+export function createFigure([label, value]) {
+  return createElement('div', {}, createElement('dt', {}, label), createElement('dd', {}, value));
 }
 
 /** Replaces the children only if they differ, which preserves focus and selection. */
@@ -50,11 +55,13 @@ export function createScale([domainStart, domainEnd], [rangeStart, rangeEnd]) {
 export function createTimeLabels(startMillis, endMillis, scaleX, y) {
   return ['start', 'middle', 'end'].map((anchor, index) => {
     const time = startMillis + ((endMillis - startMillis) * index) / 2;
-    return createSvgElement('text', {x: scaleX(time), y, 'text-anchor': anchor}, formatTime(time));
+    const label = endMillis - startMillis > MAX_UNDATED_AXIS_MILLIS ? formatDateTime(time) : formatTime(time);
+    return createSvgElement('text', {x: scaleX(time), y, 'text-anchor': anchor}, label);
   });
 }
 
 export const formatCount = (count) => Math.round(count).toLocaleString('en-US');
+export const formatMillis = (millis) => (millis < 100 ? `${millis.toFixed(1)} ms` : `${formatCount(millis)} ms`);
 export const formatConstant = (name) => name.toLowerCase().replaceAll('_', ' ');
 export const formatTime = (time) => new Date(time).toLocaleTimeString([], {hourCycle: 'h23'});
 

@@ -1,27 +1,36 @@
 // The write latency chart. Its axis is logarithmic, so that one stall does not flatten the rest.
 
-import {createScale, createSvgElement, createTimeLabels, formatCount, resizeChart, setChildren} from './dom.js';
+import {createScale, createSvgElement, createTimeLabels, formatCount, getElement, resizeChart, setChildren} from './dom.js';
+import {MIN_COMPLETE_COVERAGE} from './impact.js';
 
 const PLOT = {left: 62, rightMargin: 4, top: 8, bottom: 208, height: 230};
 const ERROR_WINDOW_MILLIS = 60_000;
 
 const countSuccesses = (point) => Math.max(0, point.writeCount - point.failedCount);
 
-export function renderLatency(series, isStale, selectedView) {
-  const points = series?.points ?? [];
+/** `impact` is null unless the selected change's history is current. */
+export function renderLatency(series, isStale, selectedView, impact) {
+  const isKnown = !isStale && series?.points.length > 0;
+  setChildren('write-note', isKnown ? describeLatestPoint(series) : 'unknown');
+  setChildren('write-problems', isKnown ? describeProblems(series.points) : '');
+  const range = getElement('latency-range');
+  range.hidden = impact === null;
+  const points = (impact && range.value === 'change' ? impact : series)?.points ?? [];
+  renderChart(points, selectedView, impact);
+}
+
+function renderChart(points, selectedView, impact) {
   const activePoints = points.filter(countSuccesses);
   const problemPoints = points.filter((point) => point.failedCount > 0 || point.blockedCount > 0);
   const right = resizeChart('latency', PLOT.height) - PLOT.rightMargin;
-  const isKnown = !isStale && points.length > 0;
-  setChildren('write-note', isKnown ? describeLatestPoint(series) : 'unknown');
-  setChildren('write-problems', isKnown ? describeProblems(points) : '');
   if (activePoints.length === 0 && problemPoints.length === 0) {
+    resizeChart('latency', 0);
     setChildren('latency');
     return;
   }
   const timeRange = [points[0].timeMillis, points.at(-1).timeMillis];
   const minExponent = Math.floor(Math.log10(Math.min(1, ...activePoints.map((point) => point.p50Millis))));
-  const maxExponent = Math.ceil(Math.log10(Math.max(10, ...activePoints.map((point) => point.p99Millis))));
+  const maxExponent = Math.ceil(Math.log10(Math.max(10, impact?.budgetMillis ?? 0, ...activePoints.map((point) => point.p99Millis))));
   const scaleX = createScale(timeRange, [PLOT.left, right]);
   const scaleExponent = createScale([minExponent, maxExponent], [PLOT.bottom, PLOT.top]);
   const exponents = Array.from({length: maxExponent - minExponent + 1}, (_, index) => minExponent + index);
@@ -29,7 +38,13 @@ export function renderLatency(series, isStale, selectedView) {
     'latency',
     ...(selectedView ? [createInterval(selectedView, scaleX)] : []),
     ...exponents.flatMap((exponent) => createGridLine(10 ** exponent, scaleExponent(exponent), right)),
-    ...problemPoints.map((point) => createProblemMarker(point, scaleX)),
+    ...problemPoints.map((point) => createMarker(point, point.failedCount > 0 ? 'FAILED' : 'degraded', 0, scaleX)),
+    ...points
+      .filter((point) => point.coverage < MIN_COMPLETE_COVERAGE)
+      .map((point) => createMarker(point, 'incomplete', PLOT.bottom - PLOT.top, scaleX)),
+    ...[['budget', impact?.budgetMillis], ['baseline', impact?.before.p99Millis]]
+      .filter(([, millis]) => millis)
+      .map(([name, millis]) => createReferenceLine(name, scaleExponent(Math.log10(millis)), right)),
     ...['p50', 'p99'].map((quantile) => createCurve(points, quantile, scaleX, scaleExponent)),
     ...createTimeLabels(...timeRange, scaleX, PLOT.bottom + 18),
   );
@@ -63,10 +78,14 @@ function describeProblems(points) {
   ].filter(Boolean).join('\n');
 }
 
-function createProblemMarker({timeMillis, failedCount}, scaleX) {
-  const x = scaleX(timeMillis - 1000);
+function createMarker({timeMillis, secondCount}, className, y, scaleX) {
+  const x = scaleX(timeMillis - 1000 * secondCount);
   const width = Math.max(2, scaleX(timeMillis) - x);
-  return createSvgElement('rect', {class: failedCount > 0 ? 'FAILED' : 'degraded', x, y: 0, width, height: PLOT.top});
+  return createSvgElement('rect', {class: className, x, y, width, height: PLOT.top});
+}
+
+function createReferenceLine(name, y, right) {
+  return createSvgElement('path', {class: `reference ${name}`, d: `M${PLOT.left},${y.toFixed(1)}H${right}`});
 }
 
 function createInterval({startMillis, endMillis}, scaleX) {
@@ -87,7 +106,7 @@ function createGridLine(millis, y, right) {
   ];
 }
 
-/** A second without a successful write is a gap in the curve. */
+/** A period without a successful write is a gap in the curve. */
 function createCurve(points, quantile, scaleX, scaleExponent) {
   const segments = points.map((point, index) => {
     if (countSuccesses(point) === 0) {

@@ -1,12 +1,14 @@
 // Signs in, polls each resource independently, and renders the page from their latest values.
 
 import {Resource, closeSession, getToken, openSession} from './api.js';
-import {createUnknownView, renderChange} from './changes.js';
+import {createUnknownView, isFinal, renderChange} from './changes.js';
 import {getElement, setChildren} from './dom.js';
 import {renderHistory} from './history.js';
+import {renderImpact} from './impact.js';
 import {renderLatency} from './latency.js';
 import {renderLease, renderNodes} from './nodes.js';
 import {renderPartitions} from './partitions.js';
+import {renderInvalidRows, renderSlowShards} from './shards.js';
 import {renderTimeline} from './timeline.js';
 
 const UPDATE_INTERVAL_MILLIS = 250;
@@ -15,10 +17,11 @@ const resources = {
   ping: new Resource(1_000, 4_000, updatePage),
   history: new Resource(1_000, 8_000, renderPage),
   change: new Resource(1_000, 8_000, renderPage),
+  impact: new Resource(2_000, 10_000, renderPage),
   writes: new Resource(1_000, 8_000, renderPage),
   cluster: new Resource(4_000, 15_000, renderPage),
 };
-const {ping, history, change, writes, cluster} = resources;
+const {ping, history, change, impact, writes, cluster} = resources;
 const main = document.querySelector('main');
 const emptyMain = main.cloneNode(true);
 
@@ -51,6 +54,7 @@ function pollResources() {
   ping.pollPath('api/ping');
   history.pollPath(`api/history/${historyPageIndex}`);
   change.pollPath(changeId === null ? null : `api/changes/${encodeURIComponent(changeId)}`);
+  impact.pollPath(changeId === null ? null : `api/impact/${encodeURIComponent(changeId)}`);
   writes.pollPath('api/writes');
   cluster.pollPath('api/cluster');
 }
@@ -84,11 +88,15 @@ function renderPage() {
   setChildren('errors', describeErrors());
   renderChange(view, getCurrentValue(cluster));
   if (change.value) {
+    renderSlowShards(view);
+    renderInvalidRows(view);
     renderPartitions(view);
     renderTimeline(view);
   }
   renderHistory(history.value, historyPageIndex, isStale(history), getSelectedChangeId());
-  renderLatency(writes.value, isStale(writes), change.value);
+  const currentImpact = change.value && getCurrentValue(impact);
+  renderImpact(currentImpact, change.value && !isFinal(change.value.status));
+  renderLatency(writes.value, isStale(writes), change.value, currentImpact);
   renderNodes(cluster.value, isStale(cluster), cluster.updateMillis);
   renderLease(isStale(change) ? null : getCurrentValue(history)?.lease, getCurrentValue(cluster));
 }
@@ -144,8 +152,8 @@ main.addEventListener('click', ({target}) => {
     scrollTo(0, 0);
   } else if (target.dataset.pageStep) {
     historyPageIndex += Number(target.dataset.pageStep);
-  } else if (target.dataset.partition) {
-    getElement('partition-search').value = target.dataset.partition;
+  } else if (target.dataset.search) {
+    getElement('partition-search').value = target.dataset.search;
   }
   renderPage();
 });

@@ -32,13 +32,14 @@ class WriteSeriesTest {
     Samples samples = createSamples(LATENCY_BOUNDS_SECONDS.size(), 1);
 
     assertThat(WriteSeries.mergeSamples(List.of(samples), 1).points())
-        .containsExactly(new WriteSeries.Point(100_000, 1, 30_000.0, 30_000.0, 0, 0, Map.of()));
+        .containsExactly(
+            new WriteSeries.Point(100_000, 1, 1, 1, 30_000.0, 30_000.0, 0, 0, Map.of()));
   }
 
   @Test
   void secondWithoutWritesHasNoQuantiles() {
     assertThat(WriteSeries.mergeSamples(List.of(createSamples(0, 0)), 1).points())
-        .containsExactly(new WriteSeries.Point(100_000, 0, null, null, 0, 0, Map.of()));
+        .containsExactly(new WriteSeries.Point(100_000, 1, 1, 0, null, null, 0, 0, Map.of()));
   }
 
   /** Returns second 100 with one non-empty bucket, followed by a second that the merge omits. */
@@ -48,6 +49,8 @@ class WriteSeriesTest {
             .mapToObj(index -> index == bucketIndex ? writeCount : 0)
             .toList();
     return new Samples(
-        List.of(new Sample(100, counts, 0, 0, Map.of()), new Sample(101, counts, 0, 0, Map.of())));
+        List.of(
+            new Sample(100, counts, 0, 0, Map.of(), 1),
+            new Sample(101, counts, 0, 0, Map.of(), 1)));
   }
 }

@@ -9,6 +9,7 @@ import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.sql.SqlException;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +23,8 @@ import picocli.CommandLine.Mixin;
 abstract class ChangeClientCommand implements Callable<Integer> {
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin JsonOption output = new JsonOption();
+
+  private @Nullable RpcClient rpcClient;
 
   /** Returns the exit code. */
   abstract int runCommand(ChangeClient client) throws IOException, InterruptedException;
@@ -37,6 +40,7 @@ abstract class ChangeClientCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException, InterruptedException {
     try (ClusterConnection connection = cluster.openConnection()) {
+      rpcClient = connection.rpcClient();
       MetadataClient metadata =
           new MetadataClient(connection.config(), connection.rpcClient(), getQuorumTimeout());
       return runCommand(
@@ -52,6 +56,11 @@ abstract class ChangeClientCommand implements Callable<Integer> {
     } catch (MetadataUnavailableException failure) {
       return reportOutcome(ChangeStatus.ofUnknown(getChangeId(), failure));
     }
+  }
+
+  /** Only {@link #runCommand} may call this. */
+  final RpcClient getRpcClient() {
+    return Objects.requireNonNull(rpcClient);
   }
 
   final String resolveChangeId(ChangeClient client) throws InterruptedException {

@@ -1,10 +1,12 @@
 package dev.lockstep.cli.change;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.lockstep.cli.option.ExitCodes;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.dashboard.WriteImpact;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,6 +21,16 @@ import picocli.CommandLine.Parameters;
       "An id that was never submitted is recorded as ABORTED. Exit code: 3 for UNKNOWN."
     })
 public final class StatusCommand extends ChangeClientCommand {
+  /** {@code writeLatency} is null for an unknown or unsubmitted change. */
+  private record Report(@JsonUnwrapped ChangeStatus status, @Nullable WriteImpact writeLatency) {
+    void printText() {
+      StatusText.printDetails(status);
+      if (writeLatency != null) {
+        WriteImpactText.printImpact(writeLatency, !status.isFinal());
+      }
+    }
+  }
+
   @Mixin SubmissionOptions submissionOptions = new SubmissionOptions();
 
   @Parameters(paramLabel = "ID", arity = "0..1", description = "The newest change by default.")
@@ -35,7 +47,9 @@ public final class StatusCommand extends ChangeClientCommand {
         client.addBlockedOperations(
             submissionOptions.awaitSubmission(
                 client, resolveChangeId(client), MetadataClient.DEFAULT_TIMEOUT));
-    output.printReport(status, StatusText::printDetails);
+    WriteImpact impact =
+        status.table() == null ? null : WriteImpact.readImpact(getRpcClient(), status, false);
+    output.printReport(new Report(status, impact), Report::printText);
     return status.state() == ChangeState.UNKNOWN ? ExitCodes.UNKNOWN : 0;
   }
 }

@@ -97,6 +97,8 @@ class DashboardTest {
       long epoch = fixture.forceTakeover();
       browser.waitForText("#events", "epoch " + epoch + " takeover");
       browser.waitForText("#figures", "rows/s");
+      browser.waitForText("#slow-shard-rows", "copying events_");
+      browser.waitForText("#slow-shard-rows", "rows/s");
       browser.saveScreenshot("takeover");
 
       fixture.runCli(0, "throttle", "add-note", "0");
@@ -116,6 +118,78 @@ class DashboardTest {
   }
 
   @Test
+  void writeLatencyIsComparedWithTheBudgetAcrossAGatewayRestart() throws Exception {
+    EventTable table = fixture.createTable("judged", 3, 1_000);
+    try (var _ =
+        new LoadGenerator(
+            table, new LoadGenerator.Settings(50, 4, 1), connection.getApplicationEndpoints())) {
+      signIn();
+      browser.waitForText("#write-note", "writes/s");
+      fixture.submitCopy(
+          "judged", "ALTER TABLE judged ADD note text", "--postpone", "--max-write-p99=20s");
+      browser.waitForText("#impact", "within budget");
+      POLLING.untilAsserted(
+          () ->
+              assertThat(fixture.runCli(0, "status", "judged").stdout())
+                  .containsPattern(
+                      "write p99 +[0-9.,]+ ms before, [0-9.,]+ ms during, [0-9.,]+ ms now;"
+                          + " within the budget of 20,000.0 ms"));
+    }
+    JsonNode baseline =
+        POLLING.until(() -> readImpact("judged"), DashboardTest::isComplete).get("before");
+    assertThat(baseline.get("write_count").asLong()).isPositive();
+
+    fixture.runCli(0, "cluster", "kill", "gateway-1");
+    try {
+      browser.waitForText("#impact-note", "A gateway was down");
+      fixture.runCli(0, "cluster", "kill", "gateway-0");
+    } finally {
+      fixture.cluster().startNodes("gateway-0", "gateway-1");
+    }
+
+    POLLING.until(() -> readImpact("judged").get("before"), baseline::equals);
+    browser.driver().navigate().refresh();
+    signIn();
+    browser.waitForCount("#latency .baseline", 1);
+    browser.waitForCount("#latency .budget", 1);
+    browser.saveScreenshot("budget");
+  }
+
+  @Test
+  void invalidRowIsListedAndMarksOnlyItsPartition() throws Exception {
+    try (Connection gateway = fixture.cluster().connectToGateway()) {
+      Jdbc.execute(
+          gateway, "CREATE TABLE coded (id int PRIMARY KEY, code text) PARTITION BY RANGE (id)");
+      for (int index = 1; index <= 12; index++) {
+        Jdbc.execute(
+            gateway,
+            "CREATE TABLE coded_%d PARTITION OF coded FOR VALUES FROM (%d) TO (%d)"
+                .formatted(index, index, index + 1));
+      }
+      Jdbc.execute(gateway, "INSERT INTO coded VALUES (1, '1'), (10, 'ten'), (11, '11')");
+    }
+    String sql = "ALTER TABLE coded ALTER code TYPE int USING code::int";
+    signIn();
+    fixture.submitCopy("coded", sql, "--on-invalid-row=wait");
+
+    browser.waitForText("#invalid-rows", "coded_10 (id)=(10) 22P02");
+    browser.waitForText("#figures", "until rows are corrected");
+    browser.waitForCount("#partitions .INVALID_ROWS", 1);
+    assertThat(readProgressLine("coded")).doesNotContain("ETA");
+    browser.findElement("#partition-search").sendKeys("coded_1");
+    browser.waitForCount("#partition-rows tr", 4);
+    browser.waitForText("#partition-rows tr", "coded_1 ");
+    browser.saveScreenshot("invalid-row");
+
+    fixture.runCli(0, "cancel", "coded");
+    browser.waitForCount("#partitions .UNCHANGED", 12);
+    fixture.submitCopy("rejected", sql, "--on-invalid-row=abort");
+    browser.waitForText("#condition", "partition coded_10");
+    browser.waitForCount("#partitions .FAILED[data-search=coded_10]", 1);
+    assertThat(browser.countElements("#partitions :is(.FAILED, .SHARD_FAILED)")).isOne();
+  }
+
+  @Test
   void markupInAChangeIsDisplayedAsText() throws Exception {
     String changeId = "<b>50%</b> a/b?c+d#é";
     String sql = "ALTER TABLE markup ADD note text DEFAULT '<b>bold</b>'";
@@ -132,7 +206,7 @@ class DashboardTest {
     browser.waitForText("#statements", sql);
     browser.waitForText("#condition", "cancelled by the operator");
     assertThat(browser.countElements("b")).isZero();
-    browser.waitForCount("#partitions .UNCHANGED", 1);
+    assertThat(browser.findElement("#partition-panel").isDisplayed()).isFalse();
   }
 
   @Test
@@ -356,6 +430,7 @@ class DashboardTest {
     browser.waitForText("#history tr", description);
     browser.waitForText("#partition-rows", partition.name() + " 0 → 1 ready");
     assertThat(browser.getText("#partition-rows")).containsPattern("[0-9,]+ of [0-9,]+");
+    browser.waitForText("#move-rows", "planned at the submission");
     assertThat(fixture.runCli(0, "history").stdout()).contains("move " + partition.name());
 
     browser.findElement("#history a").sendKeys("");
@@ -423,6 +498,16 @@ class DashboardTest {
     signIn();
     browser.waitForText("#change-id", name);
     browser.waitForCount("#partitions .COPYING", 3);
+  }
+
+  private static JsonNode readImpact(String changeId) throws Exception {
+    return Json.MAPPER
+        .readTree(fixture.runCli(0, "status", "--json", changeId).stdout())
+        .get("write_latency");
+  }
+
+  private static boolean isComplete(JsonNode impact) {
+    return impact.get("answered_gateway_count").equals(impact.get("gateway_count"));
   }
 
   private static String readProgressLine(String changeId) throws Exception {
