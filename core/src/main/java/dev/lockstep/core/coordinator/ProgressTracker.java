@@ -10,6 +10,7 @@ import dev.lockstep.core.model.ChangeProgress.SlowShard;
 import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
+import dev.lockstep.core.model.WaitReasons;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -37,7 +38,7 @@ final class ProgressTracker {
 
   void recordSample(
       long nowMillis, ChangeControls currentControls, Supplier<List<ShardReport>> reports) {
-    if (controls.paused() != currentControls.paused()
+    if (controls.suspendsWork() != currentControls.suspendsWork()
         || controls.maxRowsPerSecond() != currentControls.maxRowsPerSecond()) {
       trackers.clear();
       nextSampleMillis = nowMillis;
@@ -119,7 +120,7 @@ final class ProgressTracker {
     boolean isUnreachable = unreachableShardIds.contains(report.shardId());
     boolean isKnown = !isIdle && !isUnreachable;
     OptionalDouble seconds =
-        isKnown && !controls.paused() && report.invalidRows().isEmpty()
+        isKnown && !controls.suspendsWork() && report.invalidRows().isEmpty()
             ? tracker.estimateRemainingSeconds(work)
             : OptionalDouble.empty();
     return new SlowShard(
@@ -135,6 +136,8 @@ final class ProgressTracker {
   private Condition classifyCondition(List<ShardReport> reports, boolean isEveryShardReady) {
     if (controls.paused()) {
       return Condition.PAUSED;
+    } else if (controls.waitsForWindow()) {
+      return Condition.OUTSIDE_WINDOW;
     } else if (reports.stream().anyMatch(report -> !report.invalidRows().isEmpty())) {
       return Condition.INVALID_ROWS;
     } else if (isEveryShardReady) {
@@ -168,7 +171,7 @@ final class ProgressTracker {
         shardIds.stream()
             .map(shardId -> reports.get(ChangeObservations.findIndex(reports, shardId)))
             .filter(report -> report.waitingFor() != null)
-            .findFirst()
+            .min(Comparator.comparing(report -> WaitReasons.THROTTLE.equals(report.waitingFor())))
             .map(report -> " (shard " + report.shardId() + ": " + report.waitingFor() + ")")
             .orElse("");
     return condition + " on " + AbortReasons.formatShardIds(shardIds) + detail;

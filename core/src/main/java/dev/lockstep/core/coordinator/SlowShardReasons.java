@@ -28,10 +28,10 @@ record SlowShardReasons(
   private static final double MIN_RATE_LIMIT_UTILIZATION = 0.7;
 
   String describeShard(ShardReport report, ShardProgressTracker tracker) {
-    if (report.phase() == ShardPhase.IDLE && report.waitingFor() == null) {
+    if (controls.suspendsWork()) {
+      return controls.paused() ? "paused" : "outside the window";
+    } else if (report.phase() == ShardPhase.IDLE && report.waitingFor() == null) {
       return "has not reported the start of the change";
-    } else if (controls.paused()) {
-      return "paused";
     }
     List<String> clauses = new ArrayList<>();
     tracker

@@ -137,7 +137,7 @@ final class TimerHandler {
       }
     } else if (tick.timestampMillis() - change.getExpiryMillis()
         >= (change.controls().postponed() ? 0 : ProtocolTimeouts.REVERT_GRACE_MILLIS)) {
-      abortChange(active, "the retention expired", tick);
+      abortChange(active, AbortReasons.RETENTION_EXPIRED, tick);
     }
   }
 

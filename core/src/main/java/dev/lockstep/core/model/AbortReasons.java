@@ -7,6 +7,9 @@ import java.util.stream.Collectors;
 
 /** An abort reason that PostgreSQL caused ends with its SQLSTATE, which a gateway reports. */
 public final class AbortReasons {
+  /** The normal end of a reverse change. */
+  public static final String RETENTION_EXPIRED = "the retention expired";
+
   private static final Pattern SQLSTATE_SUFFIX = Pattern.compile(" \\(SQLSTATE (\\w{5})\\)\\z");
 
   private AbortReasons() {}

@@ -39,6 +39,7 @@ public record ChangeProgress(
   /** Whether a change advances by itself, and if not, why. The first that applies is reported. */
   public enum Condition {
     PAUSED,
+    OUTSIDE_WINDOW,
     /** A copy waits for the correction of rows that the new schema rejects. */
     INVALID_ROWS,
     /** A partition grows at least as fast as it is copied. */
@@ -53,7 +54,7 @@ public record ChangeProgress(
   /**
    * A shard that is not READY yet.
    *
-   * @param etaSeconds null if the shard is paused, does not converge, awaits the correction of
+   * @param etaSeconds null if the shard is suspended, does not converge, awaits the correction of
    *     rows, or has made no progress for longer than its estimate
    * @param reason what the shard is doing and what slows it, including {@code waitingFor}; null
    *     from a coordinator of an earlier release

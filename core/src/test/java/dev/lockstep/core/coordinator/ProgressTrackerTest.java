@@ -9,6 +9,7 @@ import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeProgress.Condition;
 import dev.lockstep.core.model.ChangeProgress.SlowShard;
+import dev.lockstep.core.model.ChangeWindow;
 import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.core.model.PartitionProgress;
 import dev.lockstep.core.model.ShardPhase;
@@ -141,6 +142,21 @@ class ProgressTrackerTest {
     assertThat(recordSamples(1, _ -> ready).condition()).isEqualTo(Condition.POSTPONED);
     controls = new ChangeControls(true, 0, true);
     assertThat(recordSamples(1, _ -> ready).condition()).isEqualTo(Condition.PAUSED);
+  }
+
+  @Test
+  void closedWindowRemovesTheEtaAndDoesNotCountAsAStall() {
+    recordSamples(10, second -> List.of(createCopyReport(0, 1_000 * second, 100_000)));
+    controls = controls.withWindow(new ChangeWindow("22:00", "06:00", true, 0));
+
+    ChangeProgress closed = recordSamples(100, _ -> List.of(createCopyReport(0, 10_000, 100_000)));
+    controls = ChangeControls.DEFAULT;
+    ChangeProgress opened =
+        recordSamples(10, second -> List.of(createCopyReport(0, 1_000 * (second - 100), 100_000)));
+
+    assertThat(closed.condition()).isEqualTo(Condition.OUTSIDE_WINDOW);
+    assertThat(closed.etaSeconds()).isNull();
+    assertThat(opened.etaSeconds()).isEqualTo(105);
   }
 
   /** {@code reportsBySecond} receives the seconds since the start of the test, from 1. */

@@ -3,6 +3,12 @@
 import {createFigure, formatConstant, formatCount, formatDuration, getElement, setChildren} from './dom.js';
 import {describeBlockedOperation} from './nodes.js';
 
+const TEXT_WITHOUT_ETA = {
+  NOT_CONVERGING: 'not converging',
+  INVALID_ROWS: 'until rows are corrected',
+  OUTSIDE_WINDOW: 'outside the window',
+};
+
 export const isFinal = ({state}) => state === 'COMMITTED' || state === 'ABORTED';
 
 /** Returns what remains valid of `lastView`, which may be null, when it cannot be refreshed. */
@@ -85,14 +91,15 @@ function describeRemainingTime(progress) {
   if (progress?.etaSeconds) {
     return formatDuration(progress.etaSeconds);
   }
-  return {NOT_CONVERGING: 'not converging', INVALID_ROWS: 'until rows are corrected'}[progress?.condition] ?? 'unknown';
+  return TEXT_WITHOUT_ETA[progress?.condition] ?? 'unknown';
 }
 
-function describeControls({paused, maxRowsPerSecond, postponed}) {
+function describeControls({paused, maxRowsPerSecond, postponed, window: hours}) {
   const throttle = maxRowsPerSecond
     ? `${formatCount(maxRowsPerSecond)} rows/s per shard`
     : 'adaptive throttle';
-  return [paused && 'paused', throttle, postponed && 'cutover postponed'].filter(Boolean).join(', ');
+  const windowText = hours && `window ${hours.start}-${hours.end} UTC${hours.closed ? ' (closed)' : ''}`;
+  return [paused && 'paused', throttle, postponed && 'cutover postponed', windowText].filter(Boolean).join(', ');
 }
 
 function describeCondition({reason, waitingFor}) {

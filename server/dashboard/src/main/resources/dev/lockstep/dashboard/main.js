@@ -34,12 +34,13 @@ const getLinkedChangeId = () => new URLSearchParams(location.hash.slice(1)).get(
 const getSelectedChangeId = () => getLinkedChangeId() ?? defaultChangeId;
 const isStale = (resource) => resource.isStale || ping.isStale;
 const getCurrentValue = (resource) => (isStale(resource) ? null : resource.value);
+const isRetaining = ({id, retention, controls}) => retention?.reverseId === id && controls.postponed;
 const getStaleness = () => Object.values(resources).map(isStale).join();
 
-/** Prefers a running change. Its outcome stays selected until another change is submitted. */
+/** Prefers a running change, except one that only awaits `revert`. Its outcome stays selected until another change is submitted. */
 function selectDefaultChange({changes, activeChanges}) {
-  const activeIds = activeChanges.map(({id}) => id);
-  const newestId = historyPageIndex === 0 ? (changes[0]?.id ?? null) : newestChangeId;
+  const activeIds = activeChanges.filter((status) => !isRetaining(status)).map(({id}) => id);
+  const newestId = historyPageIndex === 0 ? (changes.find((status) => !isRetaining(status))?.id ?? null) : newestChangeId;
   if (!activeIds.includes(defaultChangeId)) {
     defaultChangeId = activeIds[0] ?? (newestId === newestChangeId ? defaultChangeId : newestId);
   }

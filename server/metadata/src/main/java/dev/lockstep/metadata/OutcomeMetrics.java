@@ -1,6 +1,7 @@
 package dev.lockstep.metadata;
 
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Outcome;
@@ -48,6 +49,8 @@ record OutcomeMetrics(Supplier<RaftReplica> replica) {
   private static String classifyOutcome(Change change) {
     if (change.hasOutcome(Outcome.COMMIT)) {
       return "COMMITTED";
+    } else if (AbortReasons.RETENTION_EXPIRED.equals(change.reason())) {
+      return "EXPIRED";
     }
     return Objects.toString(change.reason()).startsWith("cancelled") ? "CANCELLED" : "FAILED";
   }

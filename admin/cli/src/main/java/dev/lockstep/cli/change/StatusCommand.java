@@ -22,14 +22,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class StatusCommand extends ChangeClientCommand {
   /** {@code writeLatency} is null for an unknown or unsubmitted change. */
-  private record Report(@JsonUnwrapped ChangeStatus status, @Nullable WriteImpact writeLatency) {
-    void printText() {
-      StatusText.printDetails(status);
-      if (writeLatency != null) {
-        WriteImpactText.printImpact(writeLatency, !status.isFinal());
-      }
-    }
-  }
+  private record Report(@JsonUnwrapped ChangeStatus status, @Nullable WriteImpact writeLatency) {}
 
   @Mixin SubmissionOptions submissionOptions = new SubmissionOptions();
 
@@ -49,7 +42,7 @@ public final class StatusCommand extends ChangeClientCommand {
                 client, resolveChangeId(client), MetadataClient.DEFAULT_TIMEOUT));
     WriteImpact impact =
         status.table() == null ? null : WriteImpact.readImpact(getRpcClient(), status, false);
-    output.printReport(new Report(status, impact), Report::printText);
+    output.printReport(new Report(status, impact), _ -> StatusText.printDetails(status, impact));
     return status.state() == ChangeState.UNKNOWN ? ExitCodes.UNKNOWN : 0;
   }
 }

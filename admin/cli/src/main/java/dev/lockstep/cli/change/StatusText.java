@@ -10,6 +10,7 @@ import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TimelineEvent;
+import dev.lockstep.dashboard.WriteImpact;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ final class StatusText {
     System.out.println(status.state() + (detail == null ? "" : ": " + toSingleLine(detail)));
   }
 
-  static void printDetails(ChangeStatus status) {
+  static void printDetails(ChangeStatus status, @Nullable WriteImpact impact) {
     printField("id", status.id());
     printField("table", status.table());
     printField("state", status.state().name());
@@ -46,6 +47,9 @@ final class StatusText {
       printField("controls", formatControls(Objects.requireNonNull(status.controls())));
     }
     printRetention(status);
+    if (impact != null) {
+      WriteImpactText.printImpact(impact, !status.isFinal());
+    }
     if (status.progress() != null) {
       printShards(status.progress());
       printInvalidRows(status.progress().invalidRows());

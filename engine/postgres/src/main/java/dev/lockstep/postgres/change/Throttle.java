@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.WaitReasons;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.throttle.BackendIsolation;
 import dev.lockstep.postgres.change.throttle.BulkConnections;
@@ -40,9 +41,6 @@ public final class Throttle {
   private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(1);
 
   private static final String MACHINE_WAIT = "the bulk work of other nodes on this machine";
-
-  private static final String GRANT_LIMIT_WAIT =
-      "the throttle, which gives priority to clients' writes and to growing partitions";
 
   /**
    * Clients have priority for connections, so more workers than are reserved need many free ones.
@@ -148,13 +146,13 @@ public final class Throttle {
   /** Describes a grant that slows the running tasks without suspending them. */
   public Optional<String> findGrantLimit() {
     return createDemand().hasRunningTask() && !grant.equals(BulkGrant.UNLIMITED)
-        ? Optional.of(GRANT_LIMIT_WAIT)
+        ? Optional.of(WaitReasons.THROTTLE)
         : Optional.empty();
   }
 
   /** Returns whether {@code wait} is a result of {@link #findGrantLimit}. */
   public static boolean describesGrantLimit(String wait) {
-    return wait.equals(GRANT_LIMIT_WAIT);
+    return wait.equals(WaitReasons.THROTTLE);
   }
 
   /** Waits until the change is not paused and the rate limit permits {@code rowCount} more rows. */

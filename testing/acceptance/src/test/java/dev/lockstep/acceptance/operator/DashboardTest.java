@@ -142,13 +142,14 @@ class DashboardTest {
     fixture.runCli(0, "cluster", "kill", "gateway-1");
     try {
       browser.waitForText("#impact-note", "A gateway was down");
+      browser.driver().get("about:blank");
       fixture.runCli(0, "cluster", "kill", "gateway-0");
     } finally {
       fixture.cluster().startNodes("gateway-0", "gateway-1");
     }
 
     POLLING.until(() -> readImpact("judged").get("before"), baseline::equals);
-    browser.driver().navigate().refresh();
+    openLoginPage();
     signIn();
     browser.waitForCount("#latency .baseline", 1);
     browser.waitForCount("#latency .budget", 1);
