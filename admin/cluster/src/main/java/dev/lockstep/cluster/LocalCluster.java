@@ -1,5 +1,6 @@
 package dev.lockstep.cluster;
 
+import java.nio.file.Path;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.common.PeriodicTask;
@@ -16,6 +17,9 @@ import java.util.function.Consumer;
 public record LocalCluster(ClusterConnection connection) {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(4);
+
+  /** The weight of 15 ordinary sessions. */
+  private static final String SHARED_NODE_NICE_VALUE = "-12";
 
   public List<LocalNode> getNodes() {
     return connection.config().nodes().stream()
@@ -77,6 +81,9 @@ public record LocalCluster(ClusterConnection connection) {
         nodes,
         node -> {
           ProcessHandle process = node.start();
+          if (isOversubscribed() && node.config().role() != NodeRole.SHARD) {
+            raiseSessionPriority(process);
+          }
           while (connection.probeNode(node.config().name()).isEmpty()) {
             if (!process.isAlive() || System.nanoTime() > deadline) {
               List<String> log = Files.readAllLines(node.getLogFile());
@@ -91,6 +98,25 @@ public record LocalCluster(ClusterConnection connection) {
           }
           onNodeAnswered.run();
         });
+  }
+
+  private boolean isOversubscribed() {
+    return connection.config().getNodes(NodeRole.SHARD).size()
+        > Runtime.getRuntime().availableProcessors();
+  }
+
+  /**
+   * Linux divides the processors equally among sessions, and each PostgreSQL backend is one. The
+   * nodes on which all shards depend would get a tenth of a processor each while every shard works.
+   * See journal/local-scale.md.
+   */
+  private static void raiseSessionPriority(ProcessHandle process) {
+    try {
+      Files.writeString(
+          Path.of("/proc", Long.toString(process.pid()), "autogroup"), SHARED_NODE_NICE_VALUE);
+    } catch (IOException _) {
+      // It requires CAP_SYS_NICE, and a kernel with CONFIG_SCHED_AUTOGROUP.
+    }
   }
 
   /** Returns when every shard has a primary that serves. */

@@ -1,5 +1,6 @@
 package dev.lockstep.acceptance.protocol;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -226,7 +227,10 @@ final class ProtocolCluster implements AutoCloseable {
 
   /** Waits until the shards have cleaned up, and asserts the schema of every partition on them. */
   void assertSettled(Change change, IntStream shardIds) {
-    for (int shardId : shardIds.toArray()) {
+    shardIds.parallel().forEach(shardId -> assertSettled(change, shardId));
+  }
+
+  private void assertSettled(Change change, int shardId) {
       awaitCondition()
           .untilAsserted(
               () ->
@@ -256,15 +260,14 @@ final class ProtocolCluster implements AutoCloseable {
                           getLiveNamespace(change))))
           .as("new column on shard %d", shardId)
           .containsExactly(Boolean.toString(change.state() == ChangeState.COMMITTED));
-    }
   }
 
   /** Asserts P1, P5, P6 and P8 by reading every shard's PostgreSQL directly. */
   void assertPromises(Change change) {
     waitForWritesToEveryShard();
     assertSettled(change, IntStream.range(0, shardCount));
-    Set<Long> missingIds = writer.getAcknowledgedIds();
-    for (int shardId = 0; shardId < shardCount; shardId++) {
+    Set<Long> missingIds = Collections.synchronizedSet(writer.getAcknowledgedIds());
+    IntStream.range(0, shardCount).parallel().forEach(shardId -> {
       queryShard(shardId, "SELECT id FROM " + getLiveNamespace(change) + ".events")
           .forEach(id -> missingIds.remove(Long.valueOf(id)));
       assertThat(
@@ -276,7 +279,7 @@ final class ProtocolCluster implements AutoCloseable {
           .as("epochs of the steps that shard %d applied", shardId)
           .isNotEmpty()
           .isSorted();
-    }
+    });
     assertThat(missingIds).as("acknowledged rows that are missing").isEmpty();
   }
 
