@@ -39,6 +39,9 @@ final class CheckpointTuner implements AutoCloseable {
   /** A smaller relative change is not worth a reload, which signals every backend. */
   private static final double MIN_RELATIVE_CHANGE = 0.05;
 
+  /** The limit of a quiet server follows the noisy rate of its replay. */
+  private static final double MIN_QUIET_RELATIVE_CHANGE = 0.25;
+
   private final NodeContext context;
   private final Map<Integer, PostgresServer> servers;
   private final IntToDoubleFunction localWriteRates;
@@ -112,15 +115,17 @@ final class CheckpointTuner implements AutoCloseable {
       Schedule applied =
           appliedSchedules.getOrDefault(
               shardId, new Schedule(equalShareBytes, WalBudget.MIN_COMPLETION_TARGET));
-      if (differs((double) schedule.maxWalBytes(), (double) applied.maxWalBytes())
-          || differs(1 + schedule.completionTarget(), 1 + applied.completionTarget())) {
+      double tolerance =
+          applied.maxWalBytes() <= equalShareBytes && schedule.maxWalBytes() <= equalShareBytes ? MIN_QUIET_RELATIVE_CHANGE : MIN_RELATIVE_CHANGE;
+      if (differs((double) schedule.maxWalBytes(), (double) applied.maxWalBytes(), tolerance)
+          || differs(1 + schedule.completionTarget(), 1 + applied.completionTarget(), MIN_RELATIVE_CHANGE)) {
         applySchedule(shardId, entry.getValue(), schedule);
       }
     }
   }
 
-  private static boolean differs(double value, double appliedValue) {
-    return Math.abs(value - appliedValue) > MIN_RELATIVE_CHANGE * appliedValue;
+  private static boolean differs(double value, double appliedValue, double tolerance) {
+    return Math.abs(value - appliedValue) > tolerance * appliedValue;
   }
 
   private void reportRate(int shardId) {
