@@ -1,6 +1,5 @@
 package dev.lockstep.cluster;
 
-import java.nio.file.Path;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.common.PeriodicTask;
@@ -8,6 +7,7 @@ import dev.lockstep.common.Polling;
 import dev.lockstep.core.metadata.Query;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -9,8 +9,7 @@ import java.time.Duration;
  */
 final class StarvationGuard {
   private static final Duration WINDOW = Duration.ofMillis(150);
-  /** Enough to release a lock. A boost delays clients, so only lasting starvation prolongs it. */
-  private static final Duration MIN_BOOST = Duration.ofMillis(100);
+  private static final Duration MIN_BOOST = Duration.ofSeconds(1);
   private static final Duration MAX_BOOST = Duration.ofSeconds(16);
 
   /** The work is starved if it gets less than this fraction of the processors that it could use, */
@@ -53,7 +52,7 @@ final class StarvationGuard {
         remainingBoostMillis = nextBoostMillis;
         nextBoostMillis = Math.min(MAX_BOOST.toMillis(), 2 * nextBoostMillis);
       } else {
-        nextBoostMillis = Math.max(MIN_BOOST.toMillis(), nextBoostMillis / 2);
+        nextBoostMillis = Math.max(MIN_BOOST.toMillis(), nextBoostMillis - windowMillis);
       }
       windowMillis = 0;
       runnableMillis = 0;

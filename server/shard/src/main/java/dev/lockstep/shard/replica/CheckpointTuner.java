@@ -116,9 +116,14 @@ final class CheckpointTuner implements AutoCloseable {
           appliedSchedules.getOrDefault(
               shardId, new Schedule(equalShareBytes, WalBudget.MIN_COMPLETION_TARGET));
       double tolerance =
-          applied.maxWalBytes() <= equalShareBytes && schedule.maxWalBytes() <= equalShareBytes ? MIN_QUIET_RELATIVE_CHANGE : MIN_RELATIVE_CHANGE;
+          applied.maxWalBytes() <= equalShareBytes && schedule.maxWalBytes() <= equalShareBytes
+              ? MIN_QUIET_RELATIVE_CHANGE
+              : MIN_RELATIVE_CHANGE;
       if (differs((double) schedule.maxWalBytes(), (double) applied.maxWalBytes(), tolerance)
-          || differs(1 + schedule.completionTarget(), 1 + applied.completionTarget(), MIN_RELATIVE_CHANGE)) {
+          || differs(
+              1 + schedule.completionTarget(),
+              1 + applied.completionTarget(),
+              MIN_RELATIVE_CHANGE)) {
         applySchedule(shardId, entry.getValue(), schedule);
       }
     }

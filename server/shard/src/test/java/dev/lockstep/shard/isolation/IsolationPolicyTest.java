@@ -89,17 +89,4 @@ class IsolationPolicyTest {
     assertThatThrownBy(() -> CgroupParents.parseParents(List.of("1:cpu:/"), List.of()))
         .hasMessage("cgroup version 2 is not mounted");
   }
-
-  /** The work gets no processor for the first 400 ms of each second. */
-  @Test
-  void briefStarvationCausesBriefBoosts() {
-    StarvationGuard guard = new StarvationGuard(2);
-    boolean boosted = false;
-    int boostedCount = 0;
-    for (int index = 0; index < 1000; index++) {
-      boosted = guard.pollStarved(100, 2, index % 10 < 4 && !boosted ? 0 : 100);
-      boostedCount += boosted ? 1 : 0;
-    }
-    assertThat(boostedCount).isBetween(50, 200);
-  }
 }

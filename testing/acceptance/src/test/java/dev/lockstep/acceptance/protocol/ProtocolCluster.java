@@ -1,6 +1,5 @@
 package dev.lockstep.acceptance.protocol;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -37,6 +36,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -231,35 +231,35 @@ final class ProtocolCluster implements AutoCloseable {
   }
 
   private void assertSettled(Change change, int shardId) {
-      awaitCondition()
-          .untilAsserted(
-              () ->
-                  assertThat(
-                          queryShard(
-                              shardId,
-                              """
-                              SELECT change_id FROM lockstep.change_state WHERE marked
-                              UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ '^lockstep_t[0-9]+_'
-                              UNION ALL SELECT relname FROM pg_class WHERE relname ~ '^lockstep_t[0-9]+_'
-                              UNION ALL SELECT attname FROM pg_attribute WHERE attname ~ '^lockstep_t[0-9]+_'
-                              UNION ALL SELECT conname FROM pg_constraint WHERE conname ~ '^lockstep_t[0-9]+_'
-                              UNION ALL SELECT tgname FROM pg_trigger
-                              WHERE tgrelid IN (SELECT oid FROM pg_class WHERE relname LIKE 'events%')
-                              """))
-                      .as("leftovers on shard %d", shardId)
-                      .isEmpty());
-      assertThat(
-              queryShard(
-                  shardId,
-                  """
-                  SELECT DISTINCT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relid AND attname = '%s')::text
-                  FROM pg_partition_tree('%s.events')
-                  """
-                      .formatted(
-                          change.plan().resultingSchema().columns().getLast().name(),
-                          getLiveNamespace(change))))
-          .as("new column on shard %d", shardId)
-          .containsExactly(Boolean.toString(change.state() == ChangeState.COMMITTED));
+    awaitCondition()
+        .untilAsserted(
+            () ->
+                assertThat(
+                        queryShard(
+                            shardId,
+                            """
+                            SELECT change_id FROM lockstep.change_state WHERE marked
+                            UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ '^lockstep_t[0-9]+_'
+                            UNION ALL SELECT relname FROM pg_class WHERE relname ~ '^lockstep_t[0-9]+_'
+                            UNION ALL SELECT attname FROM pg_attribute WHERE attname ~ '^lockstep_t[0-9]+_'
+                            UNION ALL SELECT conname FROM pg_constraint WHERE conname ~ '^lockstep_t[0-9]+_'
+                            UNION ALL SELECT tgname FROM pg_trigger
+                            WHERE tgrelid IN (SELECT oid FROM pg_class WHERE relname LIKE 'events%')
+                            """))
+                    .as("leftovers on shard %d", shardId)
+                    .isEmpty());
+    assertThat(
+            queryShard(
+                shardId,
+                """
+                SELECT DISTINCT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relid AND attname = '%s')::text
+                FROM pg_partition_tree('%s.events')
+                """
+                    .formatted(
+                        change.plan().resultingSchema().columns().getLast().name(),
+                        getLiveNamespace(change))))
+        .as("new column on shard %d", shardId)
+        .containsExactly(Boolean.toString(change.state() == ChangeState.COMMITTED));
   }
 
   /** Asserts P1, P5, P6 and P8 by reading every shard's PostgreSQL directly. */
@@ -267,19 +267,22 @@ final class ProtocolCluster implements AutoCloseable {
     waitForWritesToEveryShard();
     assertSettled(change, IntStream.range(0, shardCount));
     Set<Long> missingIds = Collections.synchronizedSet(writer.getAcknowledgedIds());
-    IntStream.range(0, shardCount).parallel().forEach(shardId -> {
-      queryShard(shardId, "SELECT id FROM " + getLiveNamespace(change) + ".events")
-          .forEach(id -> missingIds.remove(Long.valueOf(id)));
-      assertThat(
-              queryShard(
-                  shardId,
-                  "SELECT step_epoch FROM lockstep.step_audit WHERE applied AND step_epoch IS NOT"
-                      + " NULL ORDER BY sequence_number"))
-          .map(Long::valueOf)
-          .as("epochs of the steps that shard %d applied", shardId)
-          .isNotEmpty()
-          .isSorted();
-    });
+    IntStream.range(0, shardCount)
+        .parallel()
+        .forEach(
+            shardId -> {
+              queryShard(shardId, "SELECT id FROM " + getLiveNamespace(change) + ".events")
+                  .forEach(id -> missingIds.remove(Long.valueOf(id)));
+              assertThat(
+                      queryShard(
+                          shardId,
+                          "SELECT step_epoch FROM lockstep.step_audit WHERE applied AND step_epoch"
+                              + " IS NOT NULL ORDER BY sequence_number"))
+                  .map(Long::valueOf)
+                  .as("epochs of the steps that shard %d applied", shardId)
+                  .isNotEmpty()
+                  .isSorted();
+            });
     assertThat(missingIds).as("acknowledged rows that are missing").isEmpty();
   }
 
