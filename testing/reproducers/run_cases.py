@@ -76,6 +76,7 @@ def run_case(case: Case, base_port: int, log_directory: Path, durations: dict[st
             stdout=log,
             stderr=log,
             cwd="/",
+            start_new_session=True,  # Linux can divide the processors among sessions, and each node has its own.
             env={**DEFAULT_ENVIRONMENT, **os.environ, "BASE_PORT": str(base_port)},
         )
     durations[shlex.join(case.command)] = duration_seconds = round(time.monotonic() - start_time)
