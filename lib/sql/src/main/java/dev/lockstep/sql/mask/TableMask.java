@@ -25,11 +25,12 @@ import org.jspecify.annotations.Nullable;
  * @param matchesUnqualifiedNames whether a relation name without a schema denotes this table
  * @param relationNames the table and its local partitions
  * @param builtInTypeNames those relation names that, as a type, denote one of pg_catalog
- * @param columns the visible columns, which precede the hidden ones
+ * @param columns the visible columns
  * @param copiedColumns those of them that are not generated
  * @param hiddenSeparatorCount the sum of {@link #countSeparators} over the hidden values
  * @param rowType the quoted, qualified name of a composite type with {@code columns}
  * @param isKeyOnlyArbiter whether the primary key is the only committed unique index
+ * @param hasRetainedColumns whether the hidden columns are dropped ones, which have any position and value. Otherwise they are last, and have their defaults.
  */
 public record TableMask(
     String namespace,
@@ -42,12 +43,14 @@ public record TableMask(
     int hiddenSeparatorCount,
     String rowType,
     List<String> primaryKey,
-    boolean isKeyOnlyArbiter) {
+    boolean isKeyOnlyArbiter, boolean hasRetainedColumns) {
   /** Separates the values of a row in the detail of an error. */
   private static final String VALUE_SEPARATOR = ", ";
 
   /** PostgreSQL truncates each value in the detail of an error to this length. */
   private static final int MAX_DETAIL_VALUE_BYTES = 64;
+
+  private static final String ROW_DETAIL_PREFIX = "Failing row contains (";
 
   private static final Set<String> QUERY_STARTS = Words.parseSet("select with values table");
 
@@ -97,13 +100,16 @@ public record TableMask(
         .length;
   }
 
-  /** Removes the hidden values from the detail of a constraint violation. */
-  public String maskErrorDetail(String detail) {
+  /** Removes the hidden values from the detail of a constraint violation, or returns null. */
+  public @Nullable String maskErrorDetail(String detail) {
+    if (hasRetainedColumns && detail.startsWith(ROW_DETAIL_PREFIX)) {
+      return null;
+    }
     int end = detail.length();
     for (int count = 0; count < hiddenSeparatorCount && end > 0; count++) {
       end = detail.lastIndexOf(VALUE_SEPARATOR, end - 1);
     }
-    return detail.startsWith("Failing row contains (") && end > 0 && end < detail.length()
+    return detail.startsWith(ROW_DETAIL_PREFIX) && end > 0 && end < detail.length()
         ? detail.substring(0, end) + ")."
         : detail;
   }
@@ -129,8 +135,7 @@ public record TableMask(
         hiddenSeparatorCount,
         rowType,
         primaryKey,
-        isKeyOnlyArbiter);
-  }
+        isKeyOnlyArbiter, hasRetainedColumns); }
 
   static SqlException createRefusal(String construct) {
     return new SqlException(

@@ -29,15 +29,20 @@ record WriteMasker(TableMask mask, SqlEditor editor) {
     }
   }
 
-  /** A row with fewer values than columns is valid only without a column list. */
+  /** A row with fewer values than columns is valid only with as many names, or with none. */
   private void limitColumns(Node insert) {
     Node query = findQuery(insert).orElse(null);
-    if (query != null && !insert.hasChild(NodeKind.TARGET_COLUMNS) && mayExceedColumns(query)) {
+    if (query == null || insert.hasChild(NodeKind.TARGET_COLUMNS)) {
+      return;
+    }
+    int valueCount = countValues(query);
+    if (valueCount > mask.columns().size() || (mask.hasRetainedColumns() && valueCount > 0)) {
       int offset =
           Objects.requireNonNullElse(insert.findChild(NodeKind.OVERRIDING), query)
               .getTokens()
               .getStartOffset();
-      editor.replaceText(offset, offset, "(" + Sql.joinIdentifiers(mask.columns()) + ") ");
+      List<String> columns = mask.columns().stream().limit(valueCount).toList();
+      editor.replaceText(offset, offset, "(" + Sql.joinIdentifiers(columns) + ") ");
     }
   }
 
@@ -45,21 +50,17 @@ record WriteMasker(TableMask mask, SqlEditor editor) {
     return parent.getChildren().stream().filter(QueryBlock::isStatement).findFirst();
   }
 
-  private boolean mayExceedColumns(Node query) {
+  /** Returns the maximum if the text does not show the number. */
+  private static int countValues(Node query) {
     return switch (query.getKind()) {
-      case VALUES -> mayExceedColumns(query.getClauseItems(NodeKind.ROW));
-      case SELECT ->
-          mayExceedColumns(
-              query.getClauseItems(NodeKind.OUTPUTS).stream()
-                  .map(output -> output.getChild(0))
-                  .toList());
-      default -> findQuery(query).map(this::mayExceedColumns).orElse(true);
+      case VALUES -> countValues(query.getClauseItems(NodeKind.ROW));
+      case SELECT -> countValues(query.getClauseItems(NodeKind.OUTPUTS).stream().map(output -> output.getChild(0)).toList());
+      default -> findQuery(query).map(WriteMasker::countValues).orElse(Integer.MAX_VALUE);
     };
   }
 
-  private boolean mayExceedColumns(List<Node> values) {
-    return values.size() > mask.columns().size()
-        || values.stream().anyMatch(value -> value.hasKind(NodeKind.WILDCARD));
+  private static int countValues(List<Node> values) {
+    return values.stream().anyMatch(value -> value.hasKind(NodeKind.WILDCARD)) ? Integer.MAX_VALUE : values.size();
   }
 
   private void restrictArbiter(Node conflictClause) {

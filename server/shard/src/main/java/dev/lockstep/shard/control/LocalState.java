@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import java.util.ArrayList;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ShardPhase;
@@ -172,7 +173,13 @@ final class LocalState {
             .sorted()
             .toList();
     stored = state;
+    List<StoredState.StoredChange> unopened = new ArrayList<>();
     for (StoredState.StoredChange change : state.markedChanges()) {
+      findChange(change.record().changeId()).ifPresentOrElse(local -> local.setStoredChange(change), () -> unopened.add(change));
+    }
+    // The writers that wait for a swap need not wait until its reverse change is open.
+    signalProgress();
+    for (StoredState.StoredChange change : unopened) {
       openChange(change.record()).setStoredChange(change);
     }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.inplace;
 
+import dev.lockstep.postgres.change.VerbatimSql;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static dev.lockstep.core.Sql.quoteLiteral;
 
@@ -109,6 +110,14 @@ record EarlyObjects(
     dropObjects(QUERY_CHECKS, "DROP CONSTRAINT IF EXISTS ", CONSTRAINT_DROP_POLICY);
   }
 
+  /** Drops the indexes that an aborted reverse change has kept, and the record of their names. */
+  void dropRetainedIndexes(RetainedObjects retained) throws SQLException, InterruptedException {
+    if (!connections.callWithConnection(retained::listIndexDrops).isEmpty()) {
+      runLocked(connection -> VerbatimSql.executeAll(connection, retained.listIndexDrops(connection)), LockPolicy.WAIT);
+    }
+    runTransaction(retained::dropNames);
+  }
+
   /** Drops the columns and then the mask. The unique indexes must have been dropped. */
   void dropColumns() throws SQLException, InterruptedException {
     dropObjects(QUERY_COLUMNS, "DROP COLUMN IF EXISTS ", LockPolicy.WAIT);
@@ -130,20 +139,11 @@ record EarlyObjects(
       return;
     }
     try {
-      locks.runTransaction(
-          new WriterLocks.LockedTransaction(
-              layout.getLiveTable(),
-              "ACCESS EXCLUSIVE",
-              Durability.LOCAL,
-              this::registerBuilder,
-              _ -> {},
-              connection -> {
+      runLocked(connection -> {
                 Jdbc.execute(
                     connection,
                     "ALTER TABLE " + layout.getLiveTable() + " " + String.join(", ", actions));
-                mask.reloadMask(connection);
-              }),
-          policy);
+                mask.reloadMask(connection); }, policy);
     } catch (SQLException failure) {
       throw Set.of(SqlState.DUPLICATE_COLUMN, SqlState.DUPLICATE_OBJECT)
               .contains(SqlFailures.getState(failure))
@@ -153,6 +153,10 @@ record EarlyObjects(
               failure)
           : failure;
     }
+  }
+
+  private void runLocked(Action action, LockPolicy policy) throws SQLException, InterruptedException {
+    locks.runTransaction(new WriterLocks.LockedTransaction(layout.getLiveTable(), "ACCESS EXCLUSIVE", Durability.LOCAL, this::registerBuilder, _ -> {}, action), policy);
   }
 
   private void runTransaction(Action action) throws SQLException, InterruptedException {

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Refuses a plan whose early objects the {@link TableMask} could not hide. */
-final class EarlyVisibility {
+public final class EarlyVisibility {
   private static final String DIRECT_CLIENT_HINT =
       "; if there are none, use --gateway-clients-only";
 
@@ -50,21 +50,18 @@ final class EarlyVisibility {
   static void checkObservers(Connection connection, TableLayout layout, InPlacePlan plan)
       throws SQLException {
     if (!plan.earlyColumns().isEmpty() || plan.hasUniqueIndex()) {
-      Optional<String> observer =
-          Jdbc.queryOptional(
-              connection,
-              QUERY_OBSERVER,
-              row -> row.getString(1),
-              layout.getLiveTable(),
-              TableLayout.TEMPORARY_NAME_PATTERN,
-              layout.liveNamespace(),
-              layout.liveNamespace());
+      Optional<String> observer = findObserver(connection, layout);
       if (observer.isPresent()) {
         throw new CopyRequiredException(
             "%s prevents hiding a new column or unique index until the change commits"
                 .formatted(observer.get()));
       }
     }
+  }
+
+  /** Describes an object that would see a hidden column of the live table. */
+  public static Optional<String> findObserver(Connection connection, TableLayout layout) throws SQLException {
+    return Jdbc.queryOptional(connection, QUERY_OBSERVER, row -> row.getString(1), layout.getLiveTable(), TableLayout.TEMPORARY_NAME_PATTERN, layout.liveNamespace(), layout.liveNamespace());
   }
 
   static void checkPlan(
@@ -114,7 +111,7 @@ final class EarlyVisibility {
   }
 
   /** PostgreSQL deparses a whole-row reference as {@code name.*}. */
-  static boolean usesWholeRow(String definition) {
+  public static boolean usesWholeRow(String definition) {
     TokenRange tokens = TokenRange.tokenize(definition);
     return tokens.containsIndex(
         index -> tokens.get(index).isSymbol(".") && tokens.get(index + 1).isSymbol("*"));

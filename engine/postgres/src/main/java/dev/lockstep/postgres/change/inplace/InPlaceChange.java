@@ -51,6 +51,7 @@ public final class InPlaceChange implements ChangeExecution {
   private final DependencyTable dependencies;
   private final VoteRecord vote;
   private final InPlaceBuild build;
+  private final InPlaceRetention retention;
   private @Nullable InPlacePlan votedPlan;
 
   public InPlaceChange(
@@ -77,6 +78,7 @@ public final class InPlaceChange implements ChangeExecution {
             intent.plan(),
             Namespaces.getDependent(intent.tableId(), intent.targetVersion()));
     this.earlyObjects = new EarlyObjects(layout, connections, locks, mask, dependencies);
+    this.retention = new InPlaceRetention(intent, layout, connections, masks);
     this.vote = new VoteRecord(layout, outgoing::isSource);
     this.build =
         new InPlaceBuild(
@@ -123,6 +125,11 @@ public final class InPlaceChange implements ChangeExecution {
   @Override
   public BuildProgress getProgress() {
     return build.getProgress();
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return retention.getRetainedBytes();
   }
 
   @Override
@@ -179,7 +186,7 @@ public final class InPlaceChange implements ChangeExecution {
     if (!hosting.allowsDirectDdl()) {
       return connection -> {
         outgoing.detachPartitions(connection);
-        VerbatimSql.executeAll(connection, statements);
+        retention.runSwapStatements(connection, statements);
       };
     }
     // A refresh can retire indexes of the voted plan, so only the first attempt may use that plan.
@@ -248,6 +255,7 @@ public final class InPlaceChange implements ChangeExecution {
     indexes.awaitBuilderExit();
     connections.runInTransaction(Durability.ASYNCHRONOUS, dependencies::dropTable);
     earlyObjects.dropChecks();
+ retention.dropIndexes(earlyObjects);
     indexes.dropIndexes(indexes::isOwnIndex);
     earlyObjects.dropColumns();
     if (outgoing.isSource()) {
@@ -267,6 +275,7 @@ public final class InPlaceChange implements ChangeExecution {
     Action transaction =
         connection -> {
           hook.run(connection);
+ retention.hideInheritedIndexes(connection);
           if (vote.isWritten(connection)) {
             InPlacePlan plan = planner.planPartitions(connection);
             PartitionNamespaces namespaces = PartitionNamespaces.readNamespaces(connection, layout);

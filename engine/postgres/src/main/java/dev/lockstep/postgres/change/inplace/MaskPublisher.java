@@ -20,8 +20,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the {@link TableMask} of one change published for as long as it has early columns or unique
- * indexes. Its composite type is the durable record from which a new primary publishes it before it
+ * Keeps the {@link TableMask} of one change published for as long as it has early or retained columns, or unique indexes. Its composite type is the durable record from which a new primary publishes it before it
  * serves. Thread-safe.
  */
 final class MaskPublisher {
@@ -32,7 +31,8 @@ final class MaskPublisher {
         ARRAY(SELECT format('(%s)::%s', coalesce(pg_get_expr(adbin, adrelid), 'NULL'), format_type(atttypid, atttypmod))
           FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
           WHERE attrelid = parent AND starts_with(attname, ?)) AS hidden_values,
-        (SELECT count(*) = 1 FROM pg_index WHERE indrelid = parent AND (indisunique OR indisexclusion)) AS has_one_arbiter
+        (SELECT count(*) = 1 FROM pg_index WHERE indrelid = parent AND (indisunique OR indisexclusion)) AS has_one_arbiter,
+        EXISTS (SELECT FROM pg_attribute WHERE attrelid = parent AND starts_with(attname, ?)) AS has_retained_columns
       FROM to_regclass(?) parent, pg_partition_tree(parent) JOIN pg_class ON oid = relid GROUP BY parent
       """;
 
@@ -82,8 +82,7 @@ final class MaskPublisher {
                   connection,
                   QUERY_TABLE,
                   row -> readMask(connection, row),
-                  layout.getTemporaryName(""),
-                  layout.getLiveTable())
+                  layout.getTemporaryName(""), new RetainedObjects(layout).getColumnPrefix(), layout.getLiveTable())
               .orElse(null);
       publishMask();
     }
@@ -143,7 +142,7 @@ final class MaskPublisher {
         getRowType(),
         ColumnDefinition.selectNames(
             columns, column -> column.keyRole() != ColumnDefinition.KeyRole.NONE),
-        row.getBoolean("has_one_arbiter"));
+        row.getBoolean("has_one_arbiter"), row.getBoolean("has_retained_columns"));
   }
 
   private boolean hasRowType(Connection connection) throws SQLException {

@@ -30,7 +30,7 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
         (SELECT relname FROM pg_class WHERE oid = indrelid)
       FROM pg_index JOIN pg_class c ON c.oid = indexrelid
       WHERE indrelid = ANY (ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass(?)))
-        AND relname ~ ?
+        AND relname ~ ? AND relname !~ ?
       """;
 
   /** The name is the one that PostgreSQL generates, except in how it truncates to 63 bytes. */
@@ -85,9 +85,7 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
         QUERY_INDEXES,
         row ->
             new StoredIndex(
-                row.getString(1), row.getBoolean(2), row.getString(3), row.getString(4)),
-        layout.getLiveTable(),
-        TableLayout.TEMPORARY_NAME_PATTERN);
+                row.getString(1), row.getBoolean(2), row.getString(3), row.getString(4)), layout.getLiveTable(), TableLayout.TEMPORARY_NAME_PATTERN, TableLayout.TEMPORARY_NAME_PATTERN + RetainedObjects.NAME_INFIX);
   }
 
   boolean isOwnIndex(String name) {

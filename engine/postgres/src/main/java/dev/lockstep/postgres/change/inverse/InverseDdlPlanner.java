@@ -1,5 +1,8 @@
 package dev.lockstep.postgres.change.inverse;
 
+import dev.lockstep.postgres.change.inplace.EarlyVisibility;
+import dev.lockstep.postgres.definition.CatalogObject;
+import dev.lockstep.core.model.HiddenObjects;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
 import dev.lockstep.core.model.ChangePlan;
@@ -40,10 +43,11 @@ public final class InverseDdlPlanner {
    * The analysis of a change.
    *
    * @param addedColumns the names of the columns that any revert discards
+   * @param hiddenObjects the dropped objects, which the revert restores after {@code statements}
    * @param obstacle why {@code statements} cannot revert the change, or null if they can
    */
   public record Result(
-      List<String> statements, List<String> addedColumns, @Nullable String obstacle) {}
+      List<String> statements, List<String> addedColumns, HiddenObjects hiddenObjects, @Nullable String obstacle) {}
 
   private final String table;
   private final List<TableObject> before;
@@ -67,15 +71,21 @@ public final class InverseDdlPlanner {
       var planner =
           new InverseDdlPlanner(
               layout.tableName(), before, TableObject.readObjects(connection, copy));
-      List<String> statements = planner.buildStatements();
+      var hidden = new HiddenObjects(planner.listDropped(Kind.COLUMN), planner.listDropped(Kind.INDEX));
+      List<String> statements = planner.buildStatements(hidden);
       Optional<String> obstacle = findValueChange(layout, plan);
       if (obstacle.isEmpty()) {
-        obstacle = rehearseStatements(scratch, statements, original);
+        obstacle = HiddenObjectRules.findObstacle(connection, layout, plan, hidden);
+      }
+      if (obstacle.isEmpty() && !hidden.columns().isEmpty() && usesWholeRow(connection, copy)) {
+        obstacle = Optional.of("a constraint or index on the whole row would see a dropped column");
+      }
+      if (obstacle.isEmpty()) {
+        obstacle = rehearseStatements(scratch, statements, omitObjects(connection, original, hidden));
       }
       return new Result(
           statements,
-          planner.streamAdded(Kind.COLUMN).map(TableObject::name).toList(),
-          obstacle.orElse(null));
+          planner.streamAdded(Kind.COLUMN).map(TableObject::name).toList(), hidden, obstacle.orElse(null));
     }
   }
 
@@ -96,6 +106,24 @@ public final class InverseDdlPlanner {
     return Optional.empty();
   }
 
+  private static boolean usesWholeRow(Connection connection, String table) throws SQLException {
+    return RelationDescription.readHierarchy(connection, table).getFirst().objects().stream()
+        .map(CatalogObject::definition)
+        .anyMatch(EarlyVisibility::usesWholeRow);
+  }
+
+  /** A description has its names as quote_ident returns them. */
+  private static RelationDescription omitObjects(Connection connection, RelationDescription table, HiddenObjects hidden) throws SQLException {
+    String query = "SELECT quote_ident(name) FROM unnest(?::text[]) name";
+    List<String> columns = Jdbc.queryList(connection, query, row -> row.getString(1), (Object) hidden.columns().toArray(String[]::new));
+    List<String> indexes = Jdbc.queryList(connection, query, row -> row.getString(1), (Object) hidden.indexes().toArray(String[]::new));
+    return table.withoutObjects(
+        object ->
+            (object.kind() == CatalogObject.Kind.COLUMN && columns.contains(object.name()))
+                || (object.kind() == CatalogObject.Kind.INDEX && indexes.contains(object.name())));
+  }
+
+  /** The inverse adds no column, so it cannot change their order. */
   private static Optional<String> rehearseStatements(
       ScratchTable scratch, List<String> statements, RelationDescription original)
       throws SQLException {
@@ -113,13 +141,14 @@ public final class InverseDdlPlanner {
     }
     RelationDescription reverted =
         RelationDescription.readHierarchy(scratch.connection(), layout.getShadowTable()).getFirst();
-    return original.findDifferences(reverted).stream()
+    Set<String> position = Set.of("position");
+ return original.withoutProperties(position).findDifferences(reverted.withoutProperties(position)).stream()
         .findFirst()
         .map(difference -> "DDL alone cannot restore the table (" + difference + ")");
   }
 
   /** Drops the added objects under their new names, and then restores the old names. */
-  private List<String> buildStatements() {
+  private List<String> buildStatements(HiddenObjects hidden) {
     List<String> statements = new ArrayList<>();
     streamAdded(Kind.TRIGGER)
         .forEach(trigger -> statements.add("DROP TRIGGER " + trigger.quoteName() + " ON " + table));
@@ -148,14 +177,19 @@ public final class InverseDdlPlanner {
                 }
               });
     }
+    if (actions.isEmpty() && (!hidden.isEmpty() || (statements.isEmpty() && renames.isEmpty()))) {
+      // This selects the lock mode of the swap, and a plan without statements would denote a move.
+      actions.add("DROP CONSTRAINT IF EXISTS lockstep_no_constraint");
+    }
     if (!actions.isEmpty()) {
       statements.add("ALTER TABLE " + table + " " + String.join(", ", actions));
     }
     statements.addAll(renames);
-    // A plan without statements would denote a move.
-    return statements.isEmpty()
-        ? List.of("ALTER TABLE " + table + " DROP CONSTRAINT IF EXISTS lockstep_no_constraint")
-        : statements;
+    return statements;
+  }
+
+  private List<String> listDropped(Kind kind) {
+    return before.stream().filter(object -> object.kind() == kind && object.findIn(after).isEmpty()).map(TableObject::name).toList();
   }
 
   private Stream<TableObject> streamAdded(Kind kind) {
