@@ -1,5 +1,7 @@
 package dev.lockstep.metadata;
 
+import dev.lockstep.core.model.HiddenObjects;
+import dev.lockstep.core.model.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,6 +84,26 @@ class SnapshotRebuilderTest {
     assertThat(snapshot.changes()).extracting(Change::state).containsExactly(ChangeState.COMMITTED);
     assertThat(snapshot.catalog().tables()).extracting(Table::schemaVersion).containsExactly(2L);
     assertThat(snapshot.lease().epoch()).isGreaterThan(3);
+  }
+
+  @Test
+  void recoveredCommitOfARetainedChangeAbortsItsReverseChange() {
+    var retention = new Retention(1_000, ChangePlan.EMPTY, List.of(), HiddenObjects.NONE, 3);
+    var intent = new Intent("a", 0, 1, "events", 1, 2, ChangePlan.EMPTY.withRetention(retention), List.of());
+    var swapped = new ShardChange("a", intent, ChangeControls.DEFAULT, ChangePhase.APPLYING, COMMIT);
+
+    for (ExportedState shard :
+        List.of(
+            createShard(1, List.of(), swapped),
+            createShard(1, List.of(), swapped, swapped.findReverseChange().orElseThrow()))) {
+      MetadataSnapshot snapshot = rebuildSnapshot(shard);
+
+      assertThat(snapshot.changes())
+          .extracting(change -> change.changeId() + " " + change.state())
+          .containsExactly("a COMMITTED", "a.revert ABORTED");
+      assertThat(snapshot.catalog().tables()).extracting(Table::schemaVersion).containsExactly(2L);
+      assertThat(snapshot.formatVersion()).isGreaterThanOrEqualTo(MetadataSnapshot.RETENTION_FORMAT_VERSION);
+    }
   }
 
   @Test

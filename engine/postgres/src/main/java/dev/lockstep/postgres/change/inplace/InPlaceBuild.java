@@ -46,6 +46,9 @@ final class InPlaceBuild {
   private static final ResumableWork NO_WORK = () -> {};
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** A retention lasts for days, and each round reads pg_locks, which delays clients. */
+  private static final Duration RETENTION_POLL_INTERVAL = Duration.ofSeconds(2);
+
   /** Concurrent builds wait for old snapshots, and concurrent drops for every reader. */
   private static final String QUERY_SNAPSHOT_HOLDER =
       """
@@ -68,6 +71,7 @@ final class InPlaceBuild {
   private final SwapBlockerMonitor blockers;
   private final Semaphore roundRequested = new Semaphore(0);
   private final AtomicBoolean started = new AtomicBoolean();
+  private final AtomicBoolean retaining = new AtomicBoolean();
   private final Thread thread;
 
   /** The scans that have found no violation. A new plan does not repeat them. */
@@ -118,6 +122,9 @@ final class InPlaceBuild {
 
   void setControls(ChangeControls controls) {
     throttle.setControls(controls);
+    if (retaining.getAndSet(planner.plan().reversal() != null && controls.postponed()) && !controls.postponed()) {
+      roundRequested.release();
+    }
   }
 
   BuildProgress getProgress() {
@@ -208,7 +215,8 @@ final class InPlaceBuild {
         () -> {
           while (failures.getPermanentFailure() == null) {
             runRound().run();
-            var _ = roundRequested.tryAcquire(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+            Duration interval = ready && retaining.get() ? RETENTION_POLL_INTERVAL : POLL_INTERVAL;
+ var _ = roundRequested.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS);
           }
         });
     synchronized (this) {
