@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.metadata.CommandResult.Rejected;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePlan;
@@ -28,6 +29,8 @@ record RetentionHandler(MetadataState state) {
             RejectionCode.INVALID_ARGUMENT,
             "plan.reversal must be null, and plan.retention must be null in all members or have a"
                 + " positive durationMillis in all");
+      } else if (retention != null && !retention.hiddenObjects().isEmpty() && !runsOnlyInPlace(member.plan())) {
+        return new Rejected(RejectionCode.INVALID_ARGUMENT, "retention.hiddenObjects requires the strategy IN_PLACE and no moves");
       } else if (isRetained && state.changes.containsKey(reverseId)) {
         return new Rejected(
             RejectionCode.DUPLICATE_CHANGE_ID,
@@ -36,6 +39,10 @@ record RetentionHandler(MetadataState state) {
       }
     }
     return null;
+  }
+
+  private static boolean runsOnlyInPlace(ChangePlan plan) {
+    return plan.strategy() == Strategy.IN_PLACE && plan.moves().isEmpty() && !plan.isScheduled();
   }
 
   /** Rejects an unknown {@code changeId} that the COMMIT of a running change would use. */
@@ -67,7 +74,7 @@ record RetentionHandler(MetadataState state) {
         new Retention(
             retention.durationMillis(),
             key == null ? reversePlan : reversePlan.withSubpartitionKey(key),
-            retention.addedColumns(),
+            retention.addedColumns(), retention.hiddenObjects(),
             ++state.lastSchemaVersion));
   }
 

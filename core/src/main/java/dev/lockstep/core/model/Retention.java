@@ -13,10 +13,11 @@ import java.util.Optional;
  * @param durationMillis the time from the COMMIT to the expiry of the reverse change
  * @param reversePlan IN_PLACE runs inverse DDL; COPY swaps the retired tables back
  * @param addedColumns the names of the columns that a revert discards
+ * @param hiddenObjects empty unless the change runs in place and without moves
  * @param reverseVersion the reverse change's target version, which the submission allocates
  */
 public record Retention(
-    long durationMillis, ChangePlan reversePlan, List<String> addedColumns, long reverseVersion) {
+    long durationMillis, ChangePlan reversePlan, List<String> addedColumns, HiddenObjects hiddenObjects, long reverseVersion) {
   /** The client setting that requests a retention. */
   public static final String SETTING = "lockstep.retain";
 

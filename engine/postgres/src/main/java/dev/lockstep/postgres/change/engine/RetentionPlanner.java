@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.engine;
 
+import dev.lockstep.core.model.HiddenObjects;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Retention;
@@ -57,8 +58,7 @@ final class RetentionPlanner {
               "DDL alone restores the table",
               Map.of(),
               TableSchema.EMPTY);
-      return plan.withRetention(
-          new Retention(durationMillis, reversePlan, inverse.addedColumns(), 0));
+      return plan.withRetention(new Retention(durationMillis, reversePlan, inverse.addedColumns(), inverse.hiddenObjects(), 0));
     }
     String reason = "a revert needs the old tables, because " + inverse.obstacle();
     if (requested == Strategy.IN_PLACE) {
@@ -68,7 +68,7 @@ final class RetentionPlanner {
         plan.strategy() == Strategy.COPY ? plan : plan.withStrategy(Strategy.COPY, reason);
     ChangePlan reversePlan = ReversePlanner.planReverse(environment, layout, copyPlan);
     return copyPlan.withRetention(
-        new Retention(durationMillis, reversePlan, inverse.addedColumns(), 0));
+        new Retention(durationMillis, reversePlan, inverse.addedColumns(), HiddenObjects.NONE, 0));
   }
 
   private static long parseDuration(Connection connection, String text) throws SQLException {

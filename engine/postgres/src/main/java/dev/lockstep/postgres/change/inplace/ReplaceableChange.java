@@ -54,6 +54,11 @@ public final class ReplaceableChange extends ForwardingChange {
   }
 
   @Override
+  public long getRetainedBytes() {
+    return inPlace.getRetainedBytes();
+  }
+
+  @Override
   public void setPartitionMasked(String partitionName, boolean masked) {
     inPlace.setPartitionMasked(partitionName, masked);
   }
