@@ -225,11 +225,12 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
 
   /** A partition that moves leaves the objects that its revert needs on its source. */
   private static Relocation limitRelocation(ChangePlan plan, Relocation requested) {
-    if (!plan.retainsTables()) {
+    Retention retention = plan.retention();
+    if (retention == null || (retention.hiddenObjects().isEmpty() && !plan.retainsTables())) {
       return requested;
     } else if (requested == Relocation.ALWAYS) {
       throw SqlException.createUnsupported(
-          "a change that retains its old tables cannot move partitions",
+          "a change that retains its old tables, columns or indexes cannot move partitions",
           "Use --relocate auto or never.");
     }
     return Relocation.NEVER;

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.core.model.HiddenObjects;
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -122,7 +123,7 @@ final class RetentionFixture implements PeerServers, AutoCloseable {
     ChangePlan reverse =
         ReversePlanner.planReverse(table.getEnvironment(), table.getLayout(), copy);
     return copy.withMoves(moves)
-        .withRetention(new Retention(1, reverse, List.of(), REVERSE_VERSION));
+        .withRetention(new Retention(1, reverse, List.of(), HiddenObjects.NONE, REVERSE_VERSION));
   }
 
   void prepareChange(String ddl) throws Exception {
