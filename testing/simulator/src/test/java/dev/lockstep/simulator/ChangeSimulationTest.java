@@ -100,6 +100,15 @@ class ChangeSimulationTest {
   }
 
   @Test
+  void promisesHoldForRetainedChangesAndTheirReverts() {
+    SeedRunner.Summary summary = SeedRunner.runSeeds(1, 1_500, scheduler -> ChangeSimulation.runWithRetention(scheduler, 4));
+
+    assertThat(summary.failures()).as("replay with bin/simulate --retention --trace --seed SEED").isEmpty();
+    assertThat(summary.counters())
+        .containsKeys("reverse COMMITTED", "reverse COMMITTED in a group after moves", "reverse ABORTED", "aborted: the retention expired", "swap after the end of its retention");
+  }
+
+  @Test
   void promisesHoldWithOneShard() {
     runSeeds(500, 1);
   }

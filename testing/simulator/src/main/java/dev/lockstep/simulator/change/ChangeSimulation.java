@@ -1,5 +1,8 @@
 package dev.lockstep.simulator.change;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import dev.lockstep.core.model.Reversal;
 import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -86,6 +89,26 @@ public final class ChangeSimulation {
     }
   }
 
+  /** Like {@link #run}, with retained changes that are reverted, cancelled or left to expire. */
+  public static void runWithRetention(Scheduler scheduler, int shardCount) {
+    ChangeSimulation simulation = new ChangeSimulation(scheduler, shardCount);
+    simulation.cluster.retainsChanges = true;
+    simulation.cluster.movesPartitions = scheduler.drawBoolean(0.5);
+    simulation.cluster.addsMoves = simulation.cluster.movesPartitions && scheduler.drawBoolean(0.3);
+    simulation.cluster.submitsGroups = scheduler.drawBoolean(0.4);
+    if (simulation.cluster.submitsGroups) {
+      new SimulatedJoinClient(simulation.cluster).start();
+    }
+    runPhases(simulation);
+    for (Change change : simulation.cluster.checker.getMetadata().changes()) {
+      Reversal reversal = change.plan().reversal();
+      if (reversal != null) {
+        scheduler.incrementCounter(
+            "reverse " + change.state() + (change.plan().group() == null ? "" : " in a group") + (reversal.retainedPlan().moves().isEmpty() ? "" : " after moves"));
+      }
+    }
+  }
+
   private static void runPhases(ChangeSimulation simulation) {
     simulation.runWithFaults();
     simulation.checkFinalAnswers();
@@ -124,15 +147,25 @@ public final class ChangeSimulation {
   private void checkFinalAnswers() {
     boolean shardLost = cluster.profile == FaultProfile.ALL && scheduler.drawBoolean(0.1);
     SimulatedShard shard = scheduler.drawElement(cluster.shards);
-    boolean finished =
-        scheduler.runUntil(
-            () -> {
-              if (shardLost && shard.isRunning()) {
-                shard.crash();
-              }
-              return cluster.hasNoActiveChange();
-            },
-            FINAL_ANSWER_TIMEOUT_MILLIS);
+    Predicate<BooleanSupplier> runUntil =
+        condition ->
+            scheduler.runUntil(
+                () -> {
+                  if (shardLost && shard.isRunning()) {
+                    shard.crash();
+                  }
+                  return condition.getAsBoolean();
+                },
+                FINAL_ANSWER_TIMEOUT_MILLIS);
+    boolean finished = runUntil.test(this::hasOnlyReverseChanges);
+    if (finished && !cluster.hasNoActiveChange()) {
+      // A revert waits for a lost shard, because its abort would destroy the old values.
+      for (ActiveChange active : cluster.checker.getMetadata().activeChanges()) {
+        String changeId = active.change().changeId();
+        cluster.metadata.applyCommand(shardLost ? new ChangeCommand.Cancel(changeId, "cancelled", 0) : new ChangeCommand.Cutover(changeId, 0));
+      }
+      finished = runUntil.test(cluster::hasNoActiveChange);
+    }
     checkInvariant(
         finished,
         "P4: no final answer within 60 s of the quorum returning",
@@ -152,6 +185,10 @@ public final class ChangeSimulation {
           "P9: coordinator faults alone aborted a change",
           change);
     }
+  }
+
+  private boolean hasOnlyReverseChanges() {
+    return cluster.checker.getMetadata().activeChanges().stream().allMatch(active -> active.change().plan().reversal() != null);
   }
 
   private void checkCoordinatorOutage() {

@@ -48,6 +48,9 @@ final class SimulatedCluster {
   /** The timestamp of the metadata's ticks. The window of each change contains 0. */
   long tickTimestampMillis;
 
+  /** Whether most changes are retained. The wall clocks then differ by at most a second. */
+  boolean retainsChanges;
+
   /** For a change that must abort, the shard with a row that violates its schema. */
   final Map<String, Integer> invalidRowShardIds = new HashMap<>();
 

@@ -40,6 +40,9 @@ final class SimulatedCoordinator extends SimulatedNode implements CoordinatorEnv
 
   @Override
   public long getWallClockMillis() {
+    if (cluster.retainsChanges) {
+      return scheduler.getNowMillis() + scheduler.drawInt(1_000);
+    }
     // An arbitrary value models a wall clock that jumps in both directions.
     return scheduler.drawInt(Integer.MAX_VALUE);
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.simulator.change;
 
+import dev.lockstep.core.model.Retention;
 import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -250,7 +251,7 @@ final class SimulatedExecutor {
     shard.commitData(
         switch (operation.action()) {
           case HAND_OFF, CLOSE_VOTE -> data;
-          case SWAP -> updated.applyMoves(change, shardId, cluster.checker.partitionRows);
+          case SWAP -> beginReverseChange(change, updated.applyMoves(change, shardId, cluster.checker.partitionRows));
           default -> updated;
         });
     if (operation.action() == ShardAction.PREPARE) {
@@ -263,6 +264,25 @@ final class SimulatedExecutor {
     }
     // The reply to the commit can be lost.
     return drawResult();
+  }
+
+  /** Adds to the transaction of a swap the start of the reverse change, if there is one. */
+  private ShardData beginReverseChange(Change change, ShardData swapped) {
+    if (change.plan().retention() == null) {
+      return swapped;
+    }
+    Change reverse = cluster.checker.getChange(Retention.getReverseId(change.changeId()));
+    checkInvariant(
+        ShardAction.BEGIN.isLegalFrom(swapped.getMarker(reverse.changeId()).phase()),
+        "P8: a shard ended a reverse change before the swap that creates its objects",
+        shardId,
+        reverse);
+    cluster.checker.checkAction(shardId, ShardAction.BEGIN, reverse.changeId(), swapped);
+    if (reverse.decision() != null) {
+      cluster.scheduler.incrementCounter("swap after the end of its retention");
+    }
+    startCopy(reverse.changeId());
+    return swapped.applyOperation(new Operation(reverse.changeId(), reverse.tableId(), ShardAction.BEGIN), reverse, 0, 0);
   }
 
   private OperationResult drawResult() {

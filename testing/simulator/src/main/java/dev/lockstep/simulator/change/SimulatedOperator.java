@@ -1,5 +1,8 @@
 package dev.lockstep.simulator.change;
 
+import java.time.Duration;
+import dev.lockstep.core.model.HiddenObjects;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.metadata.ActiveChange;
 import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.ChangeCommand;
@@ -73,9 +76,12 @@ final class SimulatedOperator extends SimulatedNode {
                   ? drawGroup(catalog, table)
                   : drawSubmit(table);
         };
+    if (cluster.retainsChanges) {
+      requestReverts();
+    }
     cluster.metadata.executeCommand(
         this,
-        command,
+        cluster.retainsChanges && scheduler.drawBoolean(0.8) ? addRetention(command) : command,
         reply -> {
           if (reply.isEmpty()
               && command instanceof ChangeCommand submit
@@ -85,6 +91,38 @@ final class SimulatedOperator extends SimulatedNode {
                 this, new ChangeCommand.ResolveStatus(submit.changeId(), 0), _ -> {});
           }
         });
+  }
+
+  private void requestReverts() {
+    for (ActiveChange active : cluster.checker.getMetadata().activeChanges()) {
+      if (active.change().plan().reversal() != null && scheduler.drawBoolean(0.2)) {
+        cluster.metadata.executeCommand(this, new ChangeCommand.Cutover(active.change().changeId(), 0), _ -> {});
+      }
+    }
+  }
+
+  private Command addRetention(Command command) {
+    long durationMillis = cluster.profile == FaultProfile.ALL && scheduler.drawBoolean(0.5) ? 1L + scheduler.drawInt(3_000) : Duration.ofDays(1).toMillis();
+    return switch (command) {
+      case ChangeCommand.Submit submit ->
+          new ChangeCommand.Submit(submit.changeId(), submit.tableId(), submit.sourceVersion(), addRetention(submit.plan(), durationMillis), submit.options(), 0);
+      case ChangeCommand.SubmitGroup group ->
+          new ChangeCommand.SubmitGroup(
+              group.changeId(),
+              group.statements(),
+              group.members().stream()
+                  .map(member -> new ChangeCommand.SubmitGroup.Member(member.tableId(), member.sourceVersion(), addRetention(member.plan(), durationMillis)))
+                  .toList(),
+              group.options(),
+              0,
+              group.catalogEdit());
+      default -> command;
+    };
+  }
+
+  private ChangePlan addRetention(ChangePlan plan, long durationMillis) {
+    Strategy strategy = scheduler.drawBoolean(0.5) ? Strategy.COPY : Strategy.IN_PLACE;
+    return plan.withRetention(new Retention(durationMillis, ChangePlan.EMPTY.withStrategy(strategy, ""), List.of(), HiddenObjects.NONE, 0));
   }
 
   private Command drawGroup(Catalog catalog, Table firstTable) {
