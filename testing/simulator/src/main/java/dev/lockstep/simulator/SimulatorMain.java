@@ -49,6 +49,9 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--groups", description = "Simulate changes of several tables.")
   boolean groups;
 
+  @Option(names = "--retention", description = "Simulate retained changes and their reverts.")
+  boolean retention;
+
   @Option(names = "--builds", description = "Simulate the build of one partition.")
   boolean builds;
 
@@ -86,6 +89,8 @@ public final class SimulatorMain implements Callable<Integer> {
       return SlowHostSimulation::run;
     } else if (maintenance) {
       return scheduler -> ChangeSimulation.runWithMaintenance(scheduler, shardCount);
+    } else if (retention) {
+      return scheduler -> ChangeSimulation.runWithRetention(scheduler, shardCount);
     } else if (groups) {
       return scheduler -> ChangeSimulation.runWithGroups(scheduler, shardCount);
     }

@@ -35,7 +35,7 @@ final class SimulatedHandoff {
 
   boolean isHandedOff(String changeId) {
     return shard.getData().getMarker(changeId).phase() == ShardPhase.PREPARED
-        && cluster.checker.getChange(changeId).plan().requiresHandoff(shardId)
+        && cluster.checker.getChange(changeId).plan().isSource(shardId)
         && !servedChangeIds.contains(changeId);
   }
 
