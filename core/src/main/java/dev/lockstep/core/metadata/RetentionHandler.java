@@ -1,11 +1,11 @@
 package dev.lockstep.core.metadata;
 
-import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.metadata.CommandResult.Rejected;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.PartitionKey;
 import dev.lockstep.core.model.Retention;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TimelineEvent;
 import java.util.List;
@@ -29,8 +29,12 @@ record RetentionHandler(MetadataState state) {
             RejectionCode.INVALID_ARGUMENT,
             "plan.reversal must be null, and plan.retention must be null in all members or have a"
                 + " positive durationMillis in all");
-      } else if (retention != null && !retention.hiddenObjects().isEmpty() && !runsOnlyInPlace(member.plan())) {
-        return new Rejected(RejectionCode.INVALID_ARGUMENT, "retention.hiddenObjects requires the strategy IN_PLACE and no moves");
+      } else if (retention != null
+          && !retention.hiddenObjects().isEmpty()
+          && !runsOnlyInPlace(member.plan())) {
+        return new Rejected(
+            RejectionCode.INVALID_ARGUMENT,
+            "retention.hiddenObjects requires the strategy IN_PLACE and no moves");
       } else if (isRetained && state.changes.containsKey(reverseId)) {
         return new Rejected(
             RejectionCode.DUPLICATE_CHANGE_ID,
@@ -74,7 +78,8 @@ record RetentionHandler(MetadataState state) {
         new Retention(
             retention.durationMillis(),
             key == null ? reversePlan : reversePlan.withSubpartitionKey(key),
-            retention.addedColumns(), retention.hiddenObjects(),
+            retention.addedColumns(),
+            retention.hiddenObjects(),
             ++state.lastSchemaVersion));
   }
 

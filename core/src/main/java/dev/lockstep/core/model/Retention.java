@@ -17,7 +17,11 @@ import java.util.Optional;
  * @param reverseVersion the reverse change's target version, which the submission allocates
  */
 public record Retention(
-    long durationMillis, ChangePlan reversePlan, List<String> addedColumns, HiddenObjects hiddenObjects, long reverseVersion) {
+    long durationMillis,
+    ChangePlan reversePlan,
+    List<String> addedColumns,
+    HiddenObjects hiddenObjects,
+    long reverseVersion) {
   /** The client setting that requests a retention. */
   public static final String SETTING = "lockstep.retain";
 

@@ -99,7 +99,9 @@ class RetentionTest {
 
     metadata.assertRejected(
         new CatalogCommand.CreatePartitions(
-            "create-partition", TABLE_ID, List.of(new CatalogCommand.NewPartition("p", 0, 1, null))),
+            "create-partition",
+            TABLE_ID,
+            List.of(new CatalogCommand.NewPartition("p", 0, 1, null))),
         RejectionCode.VOTE_OPEN);
   }
 

@@ -223,15 +223,15 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
         writeRates);
   }
 
-  /** A partition that moves leaves the objects that its revert needs on its source. */
+  /** The target of a move would not receive the hidden objects. */
   private static Relocation limitRelocation(ChangePlan plan, Relocation requested) {
     Retention retention = plan.retention();
-    if (retention == null || (retention.hiddenObjects().isEmpty() && !plan.retainsTables())) {
+    if (retention == null || retention.hiddenObjects().isEmpty()) {
       return requested;
     } else if (requested == Relocation.ALWAYS) {
       throw SqlException.createUnsupported(
-          "a change that retains its old tables, columns or indexes cannot move partitions",
-          "Use --relocate auto or never.");
+          "a change that hides dropped columns or indexes cannot move partitions",
+          "Use --relocate auto, or --strategy copy.");
     }
     return Relocation.NEVER;
   }

@@ -1,7 +1,5 @@
 package dev.lockstep.metadata;
 
-import dev.lockstep.core.model.HiddenObjects;
-import dev.lockstep.core.model.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +24,7 @@ import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.CoordinatorLease;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.DiscreteBound;
+import dev.lockstep.core.model.HiddenObjects;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Membership;
@@ -35,6 +34,7 @@ import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionKey;
 import dev.lockstep.core.model.PartitionMethod;
 import dev.lockstep.core.model.PartitionedRange;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableDefinition;
@@ -89,8 +89,10 @@ class SnapshotRebuilderTest {
   @Test
   void recoveredCommitOfARetainedChangeAbortsItsReverseChange() {
     var retention = new Retention(1_000, ChangePlan.EMPTY, List.of(), HiddenObjects.NONE, 3);
-    var intent = new Intent("a", 0, 1, "events", 1, 2, ChangePlan.EMPTY.withRetention(retention), List.of());
-    var swapped = new ShardChange("a", intent, ChangeControls.DEFAULT, ChangePhase.APPLYING, COMMIT);
+    var intent =
+        new Intent("a", 0, 1, "events", 1, 2, ChangePlan.EMPTY.withRetention(retention), List.of());
+    var swapped =
+        new ShardChange("a", intent, ChangeControls.DEFAULT, ChangePhase.APPLYING, COMMIT);
 
     for (ExportedState shard :
         List.of(
@@ -102,7 +104,8 @@ class SnapshotRebuilderTest {
           .extracting(change -> change.changeId() + " " + change.state())
           .containsExactly("a COMMITTED", "a.revert ABORTED");
       assertThat(snapshot.catalog().tables()).extracting(Table::schemaVersion).containsExactly(2L);
-      assertThat(snapshot.formatVersion()).isGreaterThanOrEqualTo(MetadataSnapshot.RETENTION_FORMAT_VERSION);
+      assertThat(snapshot.formatVersion())
+          .isGreaterThanOrEqualTo(MetadataSnapshot.RETENTION_FORMAT_VERSION);
     }
   }
 

@@ -101,11 +101,19 @@ class ChangeSimulationTest {
 
   @Test
   void promisesHoldForRetainedChangesAndTheirReverts() {
-    SeedRunner.Summary summary = SeedRunner.runSeeds(1, 1_500, scheduler -> ChangeSimulation.runWithRetention(scheduler, 4));
+    SeedRunner.Summary summary =
+        SeedRunner.runSeeds(1, 1_500, scheduler -> ChangeSimulation.runWithRetention(scheduler, 4));
 
-    assertThat(summary.failures()).as("replay with bin/simulate --retention --trace --seed SEED").isEmpty();
+    assertThat(summary.failures())
+        .as("replay with bin/simulate --retention --trace --seed SEED")
+        .isEmpty();
     assertThat(summary.counters())
-        .containsKeys("reverse COMMITTED", "reverse COMMITTED in a group after moves", "reverse ABORTED", "aborted: the retention expired", "swap after the end of its retention");
+        .containsKeys(
+            "reverse COMMITTED",
+            "reverse COMMITTED in a group after moves",
+            "reverse ABORTED",
+            "aborted: the retention expired",
+            "swap after the end of its retention");
   }
 
   @Test

@@ -113,7 +113,7 @@ public final class StepLog {
       ShardChange reverse = change.findReverseChange().orElse(null);
       if (reverse != null) {
         recordTransition(connection, reverse, ShardAction.BEGIN);
- appendAudit(connection, reverse.changeId(), "Begin", null, null);
+        appendAudit(connection, reverse.changeId(), "Begin", null, null);
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change;
 
-import dev.lockstep.core.model.HiddenObjects;
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.HiddenObjects;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Move;

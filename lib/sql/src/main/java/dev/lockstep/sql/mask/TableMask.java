@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param hiddenSeparatorCount the sum of {@link #countSeparators} over the hidden values
  * @param rowType the quoted, qualified name of a composite type with {@code columns}
  * @param isKeyOnlyArbiter whether the primary key is the only committed unique index
- * @param hasRetainedColumns whether the hidden columns are dropped ones, which have any position and value. Otherwise they are last, and have their defaults.
+ * @param hasRetainedColumns whether the hidden columns are dropped ones, which have any position
+ *     and value. Otherwise they are last, and have their defaults.
  */
 public record TableMask(
     String namespace,
@@ -43,7 +44,8 @@ public record TableMask(
     int hiddenSeparatorCount,
     String rowType,
     List<String> primaryKey,
-    boolean isKeyOnlyArbiter, boolean hasRetainedColumns) {
+    boolean isKeyOnlyArbiter,
+    boolean hasRetainedColumns) {
   /** Separates the values of a row in the detail of an error. */
   private static final String VALUE_SEPARATOR = ", ";
 
@@ -135,7 +137,9 @@ public record TableMask(
         hiddenSeparatorCount,
         rowType,
         primaryKey,
-        isKeyOnlyArbiter, hasRetainedColumns); }
+        isKeyOnlyArbiter,
+        hasRetainedColumns);
+  }
 
   static SqlException createRefusal(String construct) {
     return new SqlException(

@@ -54,13 +54,19 @@ record WriteMasker(TableMask mask, SqlEditor editor) {
   private static int countValues(Node query) {
     return switch (query.getKind()) {
       case VALUES -> countValues(query.getClauseItems(NodeKind.ROW));
-      case SELECT -> countValues(query.getClauseItems(NodeKind.OUTPUTS).stream().map(output -> output.getChild(0)).toList());
+      case SELECT ->
+          countValues(
+              query.getClauseItems(NodeKind.OUTPUTS).stream()
+                  .map(output -> output.getChild(0))
+                  .toList());
       default -> findQuery(query).map(WriteMasker::countValues).orElse(Integer.MAX_VALUE);
     };
   }
 
   private static int countValues(List<Node> values) {
-    return values.stream().anyMatch(value -> value.hasKind(NodeKind.WILDCARD)) ? Integer.MAX_VALUE : values.size();
+    return values.stream().anyMatch(value -> value.hasKind(NodeKind.WILDCARD))
+        ? Integer.MAX_VALUE
+        : values.size();
   }
 
   private void restrictArbiter(Node conflictClause) {

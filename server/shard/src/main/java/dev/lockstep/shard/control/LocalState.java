@@ -1,6 +1,5 @@
 package dev.lockstep.shard.control;
 
-import java.util.ArrayList;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ShardPhase;
@@ -14,6 +13,7 @@ import dev.lockstep.postgres.state.StepLog;
 import dev.lockstep.postgres.state.StoredState;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -175,7 +175,8 @@ final class LocalState {
     stored = state;
     List<StoredState.StoredChange> unopened = new ArrayList<>();
     for (StoredState.StoredChange change : state.markedChanges()) {
-      findChange(change.record().changeId()).ifPresentOrElse(local -> local.setStoredChange(change), () -> unopened.add(change));
+      findChange(change.record().changeId())
+          .ifPresentOrElse(local -> local.setStoredChange(change), () -> unopened.add(change));
     }
     // The writers that wait for a swap need not wait until its reverse change is open.
     signalProgress();

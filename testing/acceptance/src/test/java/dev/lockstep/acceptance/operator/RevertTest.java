@@ -52,7 +52,8 @@ class RevertTest {
     retainChange(
         "moved",
         "ALTER TABLE events ADD priority int NOT NULL DEFAULT 3, ALTER note SET DEFAULT 'new';"
-            + " CREATE INDEX ON events (priority, amount); ALTER TABLE events RENAME note TO remark",
+            + " CREATE INDEX ON events (priority, amount); ALTER TABLE events RENAME note TO"
+            + " remark",
         "--relocate=always");
     assertThat(fixture.readStatus("moved").moves()).isNotEmpty();
     assertThatThrownBy(() -> executeSql("ALTER TABLE events ADD other int"))
@@ -81,18 +82,21 @@ class RevertTest {
   void droppedColumnAndIndexesAreInvisibleAndReturnWithTheirData(@TempDir Path directory)
       throws Exception {
     createTable("parcels");
-    executeSql("CREATE INDEX by_note ON parcels (note); CREATE INDEX by_amount ON parcels (amount)");
+    executeSql(
+        "CREATE INDEX by_note ON parcels (note); CREATE INDEX by_amount ON parcels (amount)");
     List<String> expectedDefinition = readDefinition("parcels");
     retainChange("hidden", "ALTER TABLE parcels DROP note; DROP INDEX by_amount");
     assertThat(fixture.readStatus("hidden").strategy()).isEqualTo(Strategy.IN_PLACE);
     replacePrimary();
 
     executeSql(
-        "DROP TABLE parcels_5; CREATE TABLE parcels_6 PARTITION OF parcels FOR VALUES FROM (6) TO (7)");
+        "DROP TABLE parcels_5; CREATE TABLE parcels_6 PARTITION OF parcels FOR VALUES FROM (6) TO"
+            + " (7)");
     executeSql("INSERT INTO parcels VALUES (6, 1, 10, 20)");
     executeSql("INSERT INTO parcels VALUES (0, 2, 30)");
     executeSql("UPDATE parcels SET amount = 7 WHERE id = -1 AND day = 1");
-    assertThat(queryGateway("SELECT p::text FROM parcels p WHERE day IN (0, 1, 6) ORDER BY day, id"))
+    assertThat(
+            queryGateway("SELECT p::text FROM parcels p WHERE day IN (0, 1, 6) ORDER BY day, id"))
         .containsExactly("(0,-1,0,)", "(0,2,30,)", "(1,-1,7,)", "(6,1,10,20)");
     assertThatThrownBy(() -> executeSql("UPDATE parcels SET amount = NULL WHERE day = 1"))
         .hasFieldOrPropertyWithValue("SQLState", "23502")
@@ -107,7 +111,8 @@ class RevertTest {
     fixture.runCli(0, "revert", "hidden.revert");
 
     assertThat(readDefinition("parcels")).isEqualTo(expectedDefinition);
-    assertThat(queryGateway("SELECT p::text FROM parcels p WHERE day IN (0, 1, 6) ORDER BY day, id"))
+    assertThat(
+            queryGateway("SELECT p::text FROM parcels p WHERE day IN (0, 1, 6) ORDER BY day, id"))
         .containsExactly(
             "(0,-1,\"old 0\",0,)", "(0,2,none,30,)", "(1,-1,\"old 1\",7,)", "(6,1,none,10,20)");
     assertThat(queryGateway("SELECT indexname FROM pg_indexes WHERE tablename = 'parcels_6'"))
@@ -124,7 +129,9 @@ class RevertTest {
         "BEGIN; SET LOCAL lockstep.retain = '1 day'; ALTER TABLE orders ADD doubled int GENERATED"
             + " ALWAYS AS (2 * amount) STORED; ALTER TABLE items DROP note, ADD note int; COMMIT");
     String reverseId =
-        queryGateway("SELECT id FROM lockstep.changes WHERE \"table\" = 'orders, items' AND state = 'RUNNING'")
+        queryGateway(
+                "SELECT id FROM lockstep.changes WHERE \"table\" = 'orders, items' AND state ="
+                    + " 'RUNNING'")
             .getFirst();
     ChangeStatus status = fixture.waitUntilBlockedOn(reverseId, READY);
     assertThat(status.retention().remainingSeconds())
@@ -183,7 +190,8 @@ class RevertTest {
             "ALTER TABLE rules ALTER amount DROP NOT NULL",
             "DROP INDEX rules_note",
             "DROP INDEX rules_ratio")) {
-      assertThat(fixture.runCli(2, "alter", "--retain=1h", "--strategy=in-place", "-c", sql).stderr())
+      assertThat(
+              fixture.runCli(2, "alter", "--retain=1h", "--strategy=in-place", "-c", sql).stderr())
           .as(sql)
           .contains("cannot be retained in place");
     }
@@ -250,7 +258,8 @@ class RevertTest {
   private static List<String> readDefinition(String table) throws SQLException {
     List<String> lines = new ArrayList<>(queryGateway(QUERY_DEFINITION.replace("@", table)));
     lines.addAll(
-        queryGateway("SELECT indexdef FROM pg_indexes WHERE tablename = '" + table + "' ORDER BY 1"));
+        queryGateway(
+            "SELECT indexdef FROM pg_indexes WHERE tablename = '" + table + "' ORDER BY 1"));
     return lines;
   }
 

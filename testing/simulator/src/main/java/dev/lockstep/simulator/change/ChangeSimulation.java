@@ -1,8 +1,5 @@
 package dev.lockstep.simulator.change;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import dev.lockstep.core.model.Reversal;
 import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -11,9 +8,12 @@ import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Move;
+import dev.lockstep.core.model.Reversal;
 import dev.lockstep.simulator.kernel.NodeFaults;
 import dev.lockstep.simulator.kernel.Scheduler;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** One seeded run of consecutive changes under faults, followed by the liveness checks. */
 public final class ChangeSimulation {
@@ -104,7 +104,10 @@ public final class ChangeSimulation {
       Reversal reversal = change.plan().reversal();
       if (reversal != null) {
         scheduler.incrementCounter(
-            "reverse " + change.state() + (change.plan().group() == null ? "" : " in a group") + (reversal.retainedPlan().moves().isEmpty() ? "" : " after moves"));
+            "reverse "
+                + change.state()
+                + (change.plan().group() == null ? "" : " in a group")
+                + (reversal.retainedPlan().moves().isEmpty() ? "" : " after moves"));
       }
     }
   }
@@ -162,7 +165,10 @@ public final class ChangeSimulation {
       // A revert waits for a lost shard, because its abort would destroy the old values.
       for (ActiveChange active : cluster.checker.getMetadata().activeChanges()) {
         String changeId = active.change().changeId();
-        cluster.metadata.applyCommand(shardLost ? new ChangeCommand.Cancel(changeId, "cancelled", 0) : new ChangeCommand.Cutover(changeId, 0));
+        cluster.metadata.applyCommand(
+            shardLost
+                ? new ChangeCommand.Cancel(changeId, "cancelled", 0)
+                : new ChangeCommand.Cutover(changeId, 0));
       }
       finished = runUntil.test(cluster::hasNoActiveChange);
     }
@@ -188,7 +194,8 @@ public final class ChangeSimulation {
   }
 
   private boolean hasOnlyReverseChanges() {
-    return cluster.checker.getMetadata().activeChanges().stream().allMatch(active -> active.change().plan().reversal() != null);
+    return cluster.checker.getMetadata().activeChanges().stream()
+        .allMatch(active -> active.change().plan().reversal() != null);
   }
 
   private void checkCoordinatorOutage() {

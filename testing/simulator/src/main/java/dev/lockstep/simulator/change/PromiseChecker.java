@@ -83,9 +83,14 @@ final class PromiseChecker {
       }
     }
     current.changes().forEach(this::checkGroup);
- RetentionChecker.checkChanges(knownChanges);
+    RetentionChecker.checkChanges(knownChanges);
     List<Change> running =
-        current.changes().stream().filter(change -> change.state() == ChangeState.RUNNING && !RetentionChecker.hasPassedSlot(change)).toList();
+        current.changes().stream()
+            .filter(
+                change ->
+                    change.state() == ChangeState.RUNNING
+                        && !RetentionChecker.hasPassedSlot(change))
+            .toList();
     checkInvariant(
         running.stream().map(Change::tableId).distinct().count() == running.size(),
         "P7: several changes are running on one table",

@@ -21,16 +21,27 @@ final class RetentionChecker {
       if (change.plan().retention() != null && change.hasOutcome(Outcome.COMMIT)) {
         Change reverse = changes.get(Retention.getReverseId(change.changeId()));
         checkInvariant(
-            reverse != null && reverse.sourceVersion() == change.targetVersion() && reverse.targetVersion() > change.targetVersion(),
+            reverse != null
+                && reverse.sourceVersion() == change.targetVersion()
+                && reverse.targetVersion() > change.targetVersion(),
             "P8: no reverse change owns the objects of a retained change",
             change);
       }
       Reversal reversal = change.plan().reversal();
       if (reversal != null) {
         Change retained = changes.get(reversal.retainedChangeId());
-        checkInvariant(retained != null && retained.hasOutcome(Outcome.COMMIT), "P1: a change without a COMMIT has a reverse change", change);
-        checkInvariant(!change.hasOutcome(Outcome.COMMIT) || !change.controls().postponed(), "a change was reverted without a request", change);
-        checkInvariant(change.reason() == null || ABORT_REASONS.contains(change.reason()), "P9: a fault ended a retention", change);
+        checkInvariant(
+            retained != null && retained.hasOutcome(Outcome.COMMIT),
+            "P1: a change without a COMMIT has a reverse change",
+            change);
+        checkInvariant(
+            !change.hasOutcome(Outcome.COMMIT) || !change.controls().postponed(),
+            "a change was reverted without a request",
+            change);
+        checkInvariant(
+            change.reason() == null || ABORT_REASONS.contains(change.reason()),
+            "P9: a fault ended a retention",
+            change);
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.lockstep.simulator.change;
 
-import dev.lockstep.core.model.Retention;
 import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.metadata.ShardView;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.Step;
 import dev.lockstep.core.participant.BlockedOperation;
@@ -251,7 +251,9 @@ final class SimulatedExecutor {
     shard.commitData(
         switch (operation.action()) {
           case HAND_OFF, CLOSE_VOTE -> data;
-          case SWAP -> beginReverseChange(change, updated.applyMoves(change, shardId, cluster.checker.partitionRows));
+          case SWAP ->
+              beginReverseChange(
+                  change, updated.applyMoves(change, shardId, cluster.checker.partitionRows));
           default -> updated;
         });
     if (operation.action() == ShardAction.PREPARE) {
@@ -282,7 +284,8 @@ final class SimulatedExecutor {
       cluster.scheduler.incrementCounter("swap after the end of its retention");
     }
     startCopy(reverse.changeId());
-    return swapped.applyOperation(new Operation(reverse.changeId(), reverse.tableId(), ShardAction.BEGIN), reverse, 0, 0);
+    return swapped.applyOperation(
+        new Operation(reverse.changeId(), reverse.tableId(), ShardAction.BEGIN), reverse, 0, 0);
   }
 
   private OperationResult drawResult() {

@@ -64,7 +64,12 @@ final class SimulatedMonitor extends SimulatedNode {
     planner.observeView(current, nowMillis);
     TimerCommand.QuorumTick tick =
         isLeader()
-            ? planner.planTick(current, nowMillis, cluster.retainsChanges ? scheduler.getNowMillis() : cluster.tickTimestampMillis).orElse(null)
+            ? planner
+                .planTick(
+                    current,
+                    nowMillis,
+                    cluster.retainsChanges ? scheduler.getNowMillis() : cluster.tickTimestampMillis)
+                .orElse(null)
             : null;
     if (tick == null) {
       scheduleRead();

@@ -1,8 +1,5 @@
 package dev.lockstep.simulator.change;
 
-import java.time.Duration;
-import dev.lockstep.core.model.HiddenObjects;
-import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.metadata.ActiveChange;
 import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.ChangeCommand;
@@ -17,15 +14,18 @@ import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ChangeWindow;
+import dev.lockstep.core.model.HiddenObjects;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Repack;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.core.move.Reassignment;
 import dev.lockstep.simulator.kernel.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -96,22 +96,37 @@ final class SimulatedOperator extends SimulatedNode {
   private void requestReverts() {
     for (ActiveChange active : cluster.checker.getMetadata().activeChanges()) {
       if (active.change().plan().reversal() != null && scheduler.drawBoolean(0.2)) {
-        cluster.metadata.executeCommand(this, new ChangeCommand.Cutover(active.change().changeId(), 0), _ -> {});
+        cluster.metadata.executeCommand(
+            this, new ChangeCommand.Cutover(active.change().changeId(), 0), _ -> {});
       }
     }
   }
 
   private Command addRetention(Command command) {
-    long durationMillis = cluster.profile == FaultProfile.ALL && scheduler.drawBoolean(0.5) ? 1L + scheduler.drawInt(3_000) : Duration.ofDays(1).toMillis();
+    long durationMillis =
+        cluster.profile == FaultProfile.ALL && scheduler.drawBoolean(0.5)
+            ? 1L + scheduler.drawInt(3_000)
+            : Duration.ofDays(1).toMillis();
     return switch (command) {
       case ChangeCommand.Submit submit ->
-          new ChangeCommand.Submit(submit.changeId(), submit.tableId(), submit.sourceVersion(), addRetention(submit.plan(), durationMillis), submit.options(), 0);
+          new ChangeCommand.Submit(
+              submit.changeId(),
+              submit.tableId(),
+              submit.sourceVersion(),
+              addRetention(submit.plan(), durationMillis),
+              submit.options(),
+              0);
       case ChangeCommand.SubmitGroup group ->
           new ChangeCommand.SubmitGroup(
               group.changeId(),
               group.statements(),
               group.members().stream()
-                  .map(member -> new ChangeCommand.SubmitGroup.Member(member.tableId(), member.sourceVersion(), addRetention(member.plan(), durationMillis)))
+                  .map(
+                      member ->
+                          new ChangeCommand.SubmitGroup.Member(
+                              member.tableId(),
+                              member.sourceVersion(),
+                              addRetention(member.plan(), durationMillis)))
                   .toList(),
               group.options(),
               0,
@@ -122,7 +137,13 @@ final class SimulatedOperator extends SimulatedNode {
 
   private ChangePlan addRetention(ChangePlan plan, long durationMillis) {
     Strategy strategy = scheduler.drawBoolean(0.5) ? Strategy.COPY : Strategy.IN_PLACE;
-    return plan.withRetention(new Retention(durationMillis, ChangePlan.EMPTY.withStrategy(strategy, ""), List.of(), HiddenObjects.NONE, 0));
+    return plan.withRetention(
+        new Retention(
+            durationMillis,
+            ChangePlan.EMPTY.withStrategy(strategy, ""),
+            List.of(),
+            HiddenObjects.NONE,
+            0));
   }
 
   private Command drawGroup(Catalog catalog, Table firstTable) {

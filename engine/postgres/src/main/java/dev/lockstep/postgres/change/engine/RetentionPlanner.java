@@ -1,8 +1,8 @@
 package dev.lockstep.postgres.change.engine;
 
-import dev.lockstep.core.model.HiddenObjects;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.HiddenObjects;
 import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TableSchema;
@@ -58,7 +58,9 @@ final class RetentionPlanner {
               "DDL alone restores the table",
               Map.of(),
               TableSchema.EMPTY);
-      return plan.withRetention(new Retention(durationMillis, reversePlan, inverse.addedColumns(), inverse.hiddenObjects(), 0));
+      return plan.withRetention(
+          new Retention(
+              durationMillis, reversePlan, inverse.addedColumns(), inverse.hiddenObjects(), 0));
     }
     String reason = "a revert needs the old tables, because " + inverse.obstacle();
     if (requested == Strategy.IN_PLACE) {

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.inplace;
 
-import dev.lockstep.postgres.change.VerbatimSql;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static dev.lockstep.core.Sql.quoteLiteral;
 
@@ -13,6 +12,7 @@ import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.plan.DependencyTable;
 import java.sql.Connection;
@@ -113,7 +113,9 @@ record EarlyObjects(
   /** Drops the indexes that an aborted reverse change has kept, and the record of their names. */
   void dropRetainedIndexes(RetainedObjects retained) throws SQLException, InterruptedException {
     if (!connections.callWithConnection(retained::listIndexDrops).isEmpty()) {
-      runLocked(connection -> VerbatimSql.executeAll(connection, retained.listIndexDrops(connection)), LockPolicy.WAIT);
+      runLocked(
+          connection -> VerbatimSql.executeAll(connection, retained.listIndexDrops(connection)),
+          LockPolicy.WAIT);
     }
     runTransaction(retained::dropNames);
   }
@@ -139,11 +141,14 @@ record EarlyObjects(
       return;
     }
     try {
-      runLocked(connection -> {
-                Jdbc.execute(
-                    connection,
-                    "ALTER TABLE " + layout.getLiveTable() + " " + String.join(", ", actions));
-                mask.reloadMask(connection); }, policy);
+      runLocked(
+          connection -> {
+            Jdbc.execute(
+                connection,
+                "ALTER TABLE " + layout.getLiveTable() + " " + String.join(", ", actions));
+            mask.reloadMask(connection);
+          },
+          policy);
     } catch (SQLException failure) {
       throw Set.of(SqlState.DUPLICATE_COLUMN, SqlState.DUPLICATE_OBJECT)
               .contains(SqlFailures.getState(failure))
@@ -155,8 +160,17 @@ record EarlyObjects(
     }
   }
 
-  private void runLocked(Action action, LockPolicy policy) throws SQLException, InterruptedException {
-    locks.runTransaction(new WriterLocks.LockedTransaction(layout.getLiveTable(), "ACCESS EXCLUSIVE", Durability.LOCAL, this::registerBuilder, _ -> {}, action), policy);
+  private void runLocked(Action action, LockPolicy policy)
+      throws SQLException, InterruptedException {
+    locks.runTransaction(
+        new WriterLocks.LockedTransaction(
+            layout.getLiveTable(),
+            "ACCESS EXCLUSIVE",
+            Durability.LOCAL,
+            this::registerBuilder,
+            _ -> {},
+            action),
+        policy);
   }
 
   private void runTransaction(Action action) throws SQLException, InterruptedException {

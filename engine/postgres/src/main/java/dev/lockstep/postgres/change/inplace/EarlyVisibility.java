@@ -60,8 +60,16 @@ public final class EarlyVisibility {
   }
 
   /** Describes an object that would see a hidden column of the live table. */
-  public static Optional<String> findObserver(Connection connection, TableLayout layout) throws SQLException {
-    return Jdbc.queryOptional(connection, QUERY_OBSERVER, row -> row.getString(1), layout.getLiveTable(), TableLayout.TEMPORARY_NAME_PATTERN, layout.liveNamespace(), layout.liveNamespace());
+  public static Optional<String> findObserver(Connection connection, TableLayout layout)
+      throws SQLException {
+    return Jdbc.queryOptional(
+        connection,
+        QUERY_OBSERVER,
+        row -> row.getString(1),
+        layout.getLiveTable(),
+        TableLayout.TEMPORARY_NAME_PATTERN,
+        layout.liveNamespace(),
+        layout.liveNamespace());
   }
 
   static void checkPlan(

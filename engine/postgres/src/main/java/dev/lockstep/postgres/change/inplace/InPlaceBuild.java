@@ -122,7 +122,8 @@ final class InPlaceBuild {
 
   void setControls(ChangeControls controls) {
     throttle.setControls(controls);
-    if (retaining.getAndSet(planner.plan().reversal() != null && controls.postponed()) && !controls.postponed()) {
+    if (retaining.getAndSet(planner.plan().reversal() != null && controls.postponed())
+        && !controls.postponed()) {
       roundRequested.release();
     }
   }
@@ -216,7 +217,7 @@ final class InPlaceBuild {
           while (failures.getPermanentFailure() == null) {
             runRound().run();
             Duration interval = ready && retaining.get() ? RETENTION_POLL_INTERVAL : POLL_INTERVAL;
- var _ = roundRequested.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS);
+            var _ = roundRequested.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS);
           }
         });
     synchronized (this) {

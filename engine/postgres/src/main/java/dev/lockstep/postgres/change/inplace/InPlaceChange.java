@@ -255,7 +255,7 @@ public final class InPlaceChange implements ChangeExecution {
     indexes.awaitBuilderExit();
     connections.runInTransaction(Durability.ASYNCHRONOUS, dependencies::dropTable);
     earlyObjects.dropChecks();
- retention.dropIndexes(earlyObjects);
+    retention.dropIndexes(earlyObjects);
     indexes.dropIndexes(indexes::isOwnIndex);
     earlyObjects.dropColumns();
     if (outgoing.isSource()) {
@@ -275,7 +275,7 @@ public final class InPlaceChange implements ChangeExecution {
     Action transaction =
         connection -> {
           hook.run(connection);
- retention.hideInheritedIndexes(connection);
+          retention.hideInheritedIndexes(connection);
           if (vote.isWritten(connection)) {
             InPlacePlan plan = planner.planPartitions(connection);
             PartitionNamespaces namespaces = PartitionNamespaces.readNamespaces(connection, layout);

@@ -20,8 +20,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the {@link TableMask} of one change published for as long as it has early or retained columns, or unique indexes. Its composite type is the durable record from which a new primary publishes it before it
- * serves. Thread-safe.
+ * Keeps the {@link TableMask} of one change published for as long as it has early or retained
+ * columns, or unique indexes. Its composite type is the durable record from which a new primary
+ * publishes it before it serves. Thread-safe.
  */
 final class MaskPublisher {
   private static final String QUERY_TABLE =
@@ -82,7 +83,9 @@ final class MaskPublisher {
                   connection,
                   QUERY_TABLE,
                   row -> readMask(connection, row),
-                  layout.getTemporaryName(""), new RetainedObjects(layout).getColumnPrefix(), layout.getLiveTable())
+                  layout.getTemporaryName(""),
+                  new RetainedObjects(layout).getColumnPrefix(),
+                  layout.getLiveTable())
               .orElse(null);
       publishMask();
     }
@@ -142,7 +145,8 @@ final class MaskPublisher {
         getRowType(),
         ColumnDefinition.selectNames(
             columns, column -> column.keyRole() != ColumnDefinition.KeyRole.NONE),
-        row.getBoolean("has_one_arbiter"), row.getBoolean("has_retained_columns"));
+        row.getBoolean("has_one_arbiter"),
+        row.getBoolean("has_retained_columns"));
   }
 
   private boolean hasRowType(Connection connection) throws SQLException {

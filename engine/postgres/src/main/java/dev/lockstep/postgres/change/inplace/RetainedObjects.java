@@ -136,7 +136,8 @@ record RetainedObjects(TableLayout layout) {
 
   /** Returns the statements that drop the hidden indexes. The columns are early columns. */
   List<String> listIndexDrops(Connection connection) throws SQLException {
-    return listStatements(connection, QUERY_PARENT_INDEXES, layout.getLiveTable(), getIndexPrefix());
+    return listStatements(
+        connection, QUERY_PARENT_INDEXES, layout.getLiveTable(), getIndexPrefix());
   }
 
   void dropNames(Connection connection) throws SQLException {

@@ -85,7 +85,10 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
         QUERY_INDEXES,
         row ->
             new StoredIndex(
-                row.getString(1), row.getBoolean(2), row.getString(3), row.getString(4)), layout.getLiveTable(), TableLayout.TEMPORARY_NAME_PATTERN, TableLayout.TEMPORARY_NAME_PATTERN + RetainedObjects.NAME_INFIX);
+                row.getString(1), row.getBoolean(2), row.getString(3), row.getString(4)),
+        layout.getLiveTable(),
+        TableLayout.TEMPORARY_NAME_PATTERN,
+        TableLayout.TEMPORARY_NAME_PATTERN + RetainedObjects.NAME_INFIX);
   }
 
   boolean isOwnIndex(String name) {

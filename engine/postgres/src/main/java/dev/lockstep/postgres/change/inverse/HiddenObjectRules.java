@@ -19,8 +19,8 @@ import java.util.Set;
 final class HiddenObjectRules {
   /** Later rows get the default, so only one that cannot fail is allowed. */
   private static final String SAFE_DEFAULT =
-      "^(-?[0-9.]+|true|false|'([^']|'')*'::[a-z ]+(\\[\\])?|now\\(\\)|CURRENT_TIMESTAMP|CURRENT_DATE"
-          + "|gen_random_uuid\\(\\))$";
+      "^(-?[0-9.]+|true|false|'([^']|'')*'::[a-z"
+          + " ]+(\\[\\])?|now\\(\\)|CURRENT_TIMESTAMP|CURRENT_DATE|gen_random_uuid\\(\\))$";
 
   /** A B-tree entry has at most 2,704 bytes. A hidden column receives no new value. */
   private static final String QUERY_OBSTACLE =

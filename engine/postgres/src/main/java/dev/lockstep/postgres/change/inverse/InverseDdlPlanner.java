@@ -1,20 +1,20 @@
 package dev.lockstep.postgres.change.inverse;
 
-import dev.lockstep.postgres.change.inplace.EarlyVisibility;
-import dev.lockstep.postgres.definition.CatalogObject;
-import dev.lockstep.core.model.HiddenObjects;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.HiddenObjects;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.check.ScratchTable;
+import dev.lockstep.postgres.change.inplace.EarlyVisibility;
 import dev.lockstep.postgres.change.inverse.TableObject.Kind;
 import dev.lockstep.postgres.change.plan.AlterAction;
 import dev.lockstep.postgres.change.plan.DdlStatement;
+import dev.lockstep.postgres.definition.CatalogObject;
 import dev.lockstep.postgres.definition.RelationDescription;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -47,7 +47,10 @@ public final class InverseDdlPlanner {
    * @param obstacle why {@code statements} cannot revert the change, or null if they can
    */
   public record Result(
-      List<String> statements, List<String> addedColumns, HiddenObjects hiddenObjects, @Nullable String obstacle) {}
+      List<String> statements,
+      List<String> addedColumns,
+      HiddenObjects hiddenObjects,
+      @Nullable String obstacle) {}
 
   private final String table;
   private final List<TableObject> before;
@@ -71,7 +74,8 @@ public final class InverseDdlPlanner {
       var planner =
           new InverseDdlPlanner(
               layout.tableName(), before, TableObject.readObjects(connection, copy));
-      var hidden = new HiddenObjects(planner.listDropped(Kind.COLUMN), planner.listDropped(Kind.INDEX));
+      var hidden =
+          new HiddenObjects(planner.listDropped(Kind.COLUMN), planner.listDropped(Kind.INDEX));
       List<String> statements = planner.buildStatements(hidden);
       Optional<String> obstacle = findValueChange(layout, plan);
       if (obstacle.isEmpty()) {
@@ -81,11 +85,14 @@ public final class InverseDdlPlanner {
         obstacle = Optional.of("a constraint or index on the whole row would see a dropped column");
       }
       if (obstacle.isEmpty()) {
-        obstacle = rehearseStatements(scratch, statements, omitObjects(connection, original, hidden));
+        obstacle =
+            rehearseStatements(scratch, statements, omitObjects(connection, original, hidden));
       }
       return new Result(
           statements,
-          planner.streamAdded(Kind.COLUMN).map(TableObject::name).toList(), hidden, obstacle.orElse(null));
+          planner.streamAdded(Kind.COLUMN).map(TableObject::name).toList(),
+          hidden,
+          obstacle.orElse(null));
     }
   }
 
@@ -113,10 +120,21 @@ public final class InverseDdlPlanner {
   }
 
   /** A description has its names as quote_ident returns them. */
-  private static RelationDescription omitObjects(Connection connection, RelationDescription table, HiddenObjects hidden) throws SQLException {
+  private static RelationDescription omitObjects(
+      Connection connection, RelationDescription table, HiddenObjects hidden) throws SQLException {
     String query = "SELECT quote_ident(name) FROM unnest(?::text[]) name";
-    List<String> columns = Jdbc.queryList(connection, query, row -> row.getString(1), (Object) hidden.columns().toArray(String[]::new));
-    List<String> indexes = Jdbc.queryList(connection, query, row -> row.getString(1), (Object) hidden.indexes().toArray(String[]::new));
+    List<String> columns =
+        Jdbc.queryList(
+            connection,
+            query,
+            row -> row.getString(1),
+            (Object) hidden.columns().toArray(String[]::new));
+    List<String> indexes =
+        Jdbc.queryList(
+            connection,
+            query,
+            row -> row.getString(1),
+            (Object) hidden.indexes().toArray(String[]::new));
     return table.withoutObjects(
         object ->
             (object.kind() == CatalogObject.Kind.COLUMN && columns.contains(object.name()))
@@ -142,7 +160,10 @@ public final class InverseDdlPlanner {
     RelationDescription reverted =
         RelationDescription.readHierarchy(scratch.connection(), layout.getShadowTable()).getFirst();
     Set<String> position = Set.of("position");
- return original.withoutProperties(position).findDifferences(reverted.withoutProperties(position)).stream()
+    return original
+        .withoutProperties(position)
+        .findDifferences(reverted.withoutProperties(position))
+        .stream()
         .findFirst()
         .map(difference -> "DDL alone cannot restore the table (" + difference + ")");
   }
@@ -189,7 +210,10 @@ public final class InverseDdlPlanner {
   }
 
   private List<String> listDropped(Kind kind) {
-    return before.stream().filter(object -> object.kind() == kind && object.findIn(after).isEmpty()).map(TableObject::name).toList();
+    return before.stream()
+        .filter(object -> object.kind() == kind && object.findIn(after).isEmpty())
+        .map(TableObject::name)
+        .toList();
   }
 
   private Stream<TableObject> streamAdded(Kind kind) {
