@@ -70,6 +70,7 @@ record PartitionSwap(TableLayout layout, String name) {
   private List<String> buildStatements(Connection connection) throws SQLException {
     String live = layout.qualifyLive(name);
     String copy = layout.qualifyShadow(name);
+    String temporaryName = layout.getTemporaryName("partition");
     String retired = quoteIdentifier(layout.retiredNamespace());
     String bound =
         Jdbc.queryOne(
@@ -92,7 +93,10 @@ record PartitionSwap(TableLayout layout, String name) {
             "ALTER TABLE %s DETACH PARTITION %s".formatted(layout.getLiveTable(), live),
             "CREATE SCHEMA " + retired,
             "ALTER TABLE %s SET SCHEMA %s".formatted(live, retired),
-            "ALTER TABLE %s SET SCHEMA %s".formatted(copy, quoteIdentifier(layout.liveNamespace())),
+            // SET SCHEMA fails if the truncated name of the array type is in use; RENAME selects another.
+"ALTER TABLE %s RENAME TO %s".formatted(copy, quoteIdentifier(temporaryName)),
+"ALTER TABLE %s SET SCHEMA %s".formatted(layout.qualifyShadow(temporaryName), quoteIdentifier(layout.liveNamespace())),
+"ALTER TABLE %s RENAME TO %s".formatted(layout.qualifyLive(temporaryName), quoteIdentifier(name)),
             "ALTER TABLE %s ATTACH PARTITION %s %s".formatted(layout.getLiveTable(), live, bound),
             "ALTER TABLE %s DROP CONSTRAINT %s".formatted(live, getBoundConstraint())));
     return statements;
