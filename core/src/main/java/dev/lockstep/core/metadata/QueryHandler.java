@@ -108,7 +108,7 @@ final class QueryHandler {
     return new ShardChange(
         change.changeId(),
         findIntent(change, shardId),
-        divideRateLimit(change).withPaused(change.controls().suspendsWork()),
+        divideRateLimit(change),
         change.phase(),
         change.decision(),
         active == null ? 0 : active.voteAttempt(),

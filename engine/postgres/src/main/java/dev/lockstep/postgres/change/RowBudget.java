@@ -10,10 +10,13 @@ final class RowBudget {
   private static final Duration MAX_BURST_TIME = Duration.ofMillis(250);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+  private static final Duration WINDOW_EXTENSION = Duration.ofSeconds(10);
+
   private final DiskGuard disk;
   private final ReentrantLock queue = new ReentrantLock(true);
   private final AtomicLong unchargedRowCount = new AtomicLong();
   private volatile ChangeControls controls = ChangeControls.DEFAULT;
+  private volatile long extendedUntilNanos = System.nanoTime();
 
   // Guarded by queue.
   private double rowCredit;
@@ -23,8 +26,14 @@ final class RowBudget {
     this.disk = disk;
   }
 
+  /** Returns controls in which a closed window counts as a pause, unless it is extended. */
   ChangeControls getControls() {
-    return controls;
+    ChangeControls current = controls;
+    return current.waitsForWindow() && System.nanoTime() - extendedUntilNanos >= 0 ? current.withPaused(true) : current;
+  }
+
+  void extendWindow() {
+    extendedUntilNanos = System.nanoTime() + WINDOW_EXTENSION.toNanos();
   }
 
   void setControls(ChangeControls controls) {
@@ -32,7 +41,7 @@ final class RowBudget {
   }
 
   boolean isPaused() throws InterruptedException {
-    return controls.paused() || disk.findShortage(0).isPresent();
+    return getControls().paused() || disk.findShortage(0).isPresent();
   }
 
   double computeRowCount(Duration duration) {
@@ -64,6 +73,6 @@ final class RowBudget {
   private double collectCredit() {
     Duration elapsed = Duration.ofNanos(System.nanoTime() - lastCreditNanos);
     lastCreditNanos += elapsed.toNanos();
-    return controls.paused() ? 0 : computeRowCount(elapsed);
+    return getControls().paused() ? 0 : computeRowCount(elapsed);
   }
 }

@@ -103,7 +103,17 @@ public final class Throttle {
     rows.setControls(controls);
   }
 
-  /** Returns whether the operator or a full disk stops the bulk work. */
+  /** Returns whether the change is outside its window, so that no further partition may start. */
+  public boolean waitsForWindow() {
+    return rows.getControls().waitsForWindow();
+  }
+
+  /** Admits tasks for a few more seconds although the window is closed. */
+  public void extendWindow() {
+    rows.extendWindow();
+  }
+
+  /** Returns whether the operator, the window or a full disk stops the bulk work. */
   public boolean isPaused() throws InterruptedException {
     return rows.isPaused();
   }
@@ -312,7 +322,7 @@ public final class Throttle {
 
   private @Nullable String findDelay(BulkGrant current) throws InterruptedException {
     if (rows.getControls().paused()) {
-      return "the operator to resume the change";
+      return waitsForWindow() ? "the window" : "the operator to resume the change";
     }
     Optional<String> delay = disk.findShortage(0).or(() -> replicationDelay);
     if (delay.isPresent()) {

@@ -1,4 +1,5 @@
 package dev.lockstep.postgres.change.build;
+import dev.lockstep.postgres.change.build.context.WindowLogLimit;
 
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
@@ -233,10 +234,22 @@ public final class BuildScheduler {
   private void startBuilds() throws SQLException, InterruptedException {
     if (admission.isSampleDue() && !isReady()) {
       admission.sampleSizes();
+      checkLogSizes();
     }
     for (LocalBuild build : listWaitingBuilds()) {
       if (!tryStartBuild(build)) {
         return;
+      }
+    }
+  }
+
+  private void checkLogSizes() throws SQLException, InterruptedException {
+    if (!context.throttle().waitsForWindow()) {
+      return;
+    }
+    for (LocalBuild build : builds.values()) {
+      if (build.getPhase() != PartitionPhase.PENDING && !build.isReady()) {
+        context.connections().runInTransaction(Durability.ASYNCHRONOUS, connection -> WindowLogLimit.checkLog(connection, build.getTables(), context.throttle()));
       }
     }
   }
@@ -251,7 +264,7 @@ public final class BuildScheduler {
   }
 
   private boolean tryStartBuild(LocalBuild build) {
-    if (!admission.canStart(build)) {
+    if (!admission.canStart(build) || (build.getPhase() == PartitionPhase.PENDING && context.throttle().waitsForWindow())) {
       return false;
     }
     long requiredBytes = admission.getSize(build.getTables()).totalBytes();

@@ -1,4 +1,6 @@
 package dev.lockstep.postgres.change.move;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.core.model.PartitionPhase;
 
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.postgres.Jdbc;
@@ -19,18 +21,20 @@ final class GrowthMonitor implements AutoCloseable {
   private record Sample(long nanos, long byteCount) {}
 
   private final SourcePartition source;
-  private final BooleanSupplier isBuilding;
-  private final LongConsumer sizeListener;
+  private final IncomingBuild build;
   private final PeriodicTask task = new PeriodicTask("growth", SAMPLE_INTERVAL, this::sampleSize);
   private final Deque<Sample> samples = new ArrayDeque<>();
   private volatile double bytesPerSecond;
   private volatile boolean closed;
 
-  /** {@code sizeListener} receives each sample of the heap's size, in bytes. */
-  GrowthMonitor(SourcePartition source, BooleanSupplier isBuilding, LongConsumer sizeListener) {
-    this.sizeListener = sizeListener;
+  /** {@code build} receives each sample of the heap's size, and checks its log with it. */
+  GrowthMonitor(SourcePartition source, IncomingBuild build) {
     this.source = source;
-    this.isBuilding = isBuilding;
+    this.build = build;
+  }
+
+  private boolean isBuilding() {
+    return build.getPhase() != PartitionPhase.READY;
   }
 
   void start() {
@@ -39,22 +43,23 @@ final class GrowthMonitor implements AutoCloseable {
 
   /** Returns bytes per second, or 0 if the build has ended or the source does not answer. */
   double getRate() {
-    return !closed && isBuilding.getAsBoolean() ? bytesPerSecond : 0;
+    return !closed && isBuilding() ? bytesPerSecond : 0;
   }
 
   private void sampleSize() throws InterruptedException {
-    if (!isBuilding.getAsBoolean()) {
+    if (!isBuilding()) {
       discardSamples();
       return;
     }
     try {
       samples.addLast(readSample());
+      source.getPrimary().runInTransaction(Durability.ASYNCHRONOUS, build::checkLogSize);
     } catch (SQLException _) {
       // The build reports the failures of its source.
       discardSamples();
       return;
     }
-    sizeListener.accept(samples.getLast().byteCount());
+    build.recordSourceSize(samples.getLast().byteCount());
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }

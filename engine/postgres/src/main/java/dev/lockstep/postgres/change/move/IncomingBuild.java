@@ -1,4 +1,5 @@
 package dev.lockstep.postgres.change.move;
+import dev.lockstep.postgres.change.build.context.WindowLogLimit;
 
 import static java.util.Objects.requireNonNull;
 
@@ -78,6 +79,13 @@ final class IncomingBuild extends PartitionBuild {
   void recordSourceSize(long heapBytes) {
     if (getPhase() == PartitionPhase.COPYING) {
       totalRowCount = (long) (rowsPerBlock * heapBytes / ChunkCursor.BLOCK_BYTES);
+    }
+  }
+
+  /** Applies the {@link WindowLogLimit} to the source's log. */
+  void checkLogSize(Connection sourceConnection) throws SQLException {
+    if (context.throttle().waitsForWindow()) {
+      WindowLogLimit.checkLog(sourceConnection, context.source().readCapture(sourceConnection).tables(), context.throttle());
     }
   }
 

@@ -265,9 +265,7 @@ public final class MoveTargetChange extends ForwardingChange implements TargetCh
                 peers::confirmReplication));
     GrowthMonitor growth =
         new GrowthMonitor(
-            source,
-            () -> build.getState().phase() != PartitionPhase.READY,
-            build::recordSourceSize);
+            source, build);
     growth.start();
     Thread thread =
         Thread.ofVirtual()

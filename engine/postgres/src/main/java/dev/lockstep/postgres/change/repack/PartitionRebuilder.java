@@ -175,7 +175,7 @@ final class PartitionRebuilder implements AutoCloseable {
       BuildProgress.Failure failure = progress.failure();
       if (failure != null) {
         throw new SQLException(failure.message(), failure.sqlState());
-      } else if (progress.ready() && !controls.paused()) {
+      } else if (progress.ready() && !controls.suspendsWork()) {
         return;
       }
       Thread.sleep(POLL_INTERVAL);
@@ -183,7 +183,7 @@ final class PartitionRebuilder implements AutoCloseable {
   }
 
   private void awaitResumption() throws InterruptedException {
-    while (controls.paused()) {
+    while (controls.suspendsWork()) {
       Thread.sleep(POLL_INTERVAL);
     }
   }
