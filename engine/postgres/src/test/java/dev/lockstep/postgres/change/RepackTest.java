@@ -1,4 +1,5 @@
 package dev.lockstep.postgres.change;
+import dev.lockstep.postgres.table.ClosedPartition;
 
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
@@ -168,6 +169,24 @@ class RepackTest {
 
     commitAndCompare(resumed);
     assertThat(table.queryValues(QUERY_OIDS)).doesNotContainAnyElementsOf(oids);
+  }
+
+  @Test
+  void partitionThatAPolicyClosesBeforeTheSwapStaysClosed() throws Exception {
+    table = TableFixture.createStandardTable(POSTGRES, 30_000);
+    ChangeExecution repack = startDelayedRepack(true);
+    var closed = new ClosedPartition(table.getTableId(), table.getLiveNamespace(), "p0", 1);
+    Connection agent = table.openSession(POSTGRES.getAgentLogin());
+    Jdbc.execute(agent, "CREATE SCHEMA IF NOT EXISTS lockstep");
+    closed.refuseWrites(agent);
+    String signature = closed.readSignature(agent).orElseThrow();
+
+    endDelay(repack);
+    waitUntilReady(repack);
+
+    assertThat(closed.readSignature(agent)).contains(signature);
+    closed.allowWrites(agent);
+    commitAndCompare(repack);
   }
 
   @ParameterizedTest

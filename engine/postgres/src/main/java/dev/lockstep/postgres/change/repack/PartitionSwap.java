@@ -41,8 +41,9 @@ record PartitionSwap(TableLayout layout, String name) {
   }
 
   /** Waits for the open transactions on the table, and commits the stage SWAPPED with the swap. */
-  void swapPartition(WriterLocks locks, TransactionHook hook)
+  void swapPartition(WriterLocks locks, RepackQueue queue)
       throws SQLException, InterruptedException {
+    TransactionHook hook = queue::lockQueue;
     List<String> statements = new ArrayList<>();
     locks.runTransaction(
         new WriterLocks.LockedTransaction(
@@ -57,7 +58,8 @@ record PartitionSwap(TableLayout layout, String name) {
               statements.addAll(buildStatements(connection));
             },
             connection -> {
-              Checkpoints checkpoints = new Checkpoints(layout);
+              queue.checkNotClosed(connection, name);
+ Checkpoints checkpoints = new Checkpoints(layout);
               checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
               new ShadowIntegrity(layout).lockAndCheckShadow(connection);
               Jdbc.execute(connection, "LOCK TABLE " + layout.getShadowTable());

@@ -1,4 +1,6 @@
 package dev.lockstep.postgres.change.repack;
+import dev.lockstep.postgres.table.ClosedPartition;
+import dev.lockstep.core.SqlState;
 
 import static dev.lockstep.core.Sql.qualifyName;
 import static dev.lockstep.core.Sql.quoteIdentifier;
@@ -20,7 +22,7 @@ import java.util.Map;
  * finished when its OID has left the live table. Every method runs in the caller's transaction.
  */
 record RepackQueue(TableLayout layout, String namespace) {
-  /** {@code pending} is false once the partition was replaced or dropped. */
+  /** {@code pending} is false once the partition was replaced or dropped, and while it is closed. */
   record Entry(long oid, String name, long rowCount, long totalBytes, boolean pending) {}
 
   /** Returns the live partitions that {@code repack} includes, the smallest first. */
@@ -85,6 +87,7 @@ record RepackQueue(TableLayout layout, String namespace) {
         """
         SELECT partition_oid, name, row_count, total_bytes,
           EXISTS (SELECT FROM pg_inherits WHERE inhrelid = partition_oid::oid AND inhparent = ?::regclass)
+            AND name <> ALL (?)
         FROM %s ORDER BY total_bytes, name
         """
             .formatted(getTable()),
@@ -95,7 +98,25 @@ record RepackQueue(TableLayout layout, String namespace) {
                 row.getLong(3),
                 row.getLong(4),
                 row.getBoolean(5)),
-        layout.getLiveTable());
+        layout.getLiveTable(),
+        readClosedNames(connection).toArray(String[]::new));
+  }
+
+  /**
+   * Throws 40001 if a policy has closed the partition {@code name} for its archive. A copy would
+   * accept writes again, which the drop would lose. The caller must have locked the partition.
+   */
+  void checkNotClosed(Connection connection, String name) throws SQLException {
+    if (readClosedNames(connection).contains(name)) {
+      throw new SQLException("partition " + name + " is being archived", SqlState.SERIALIZATION_FAILURE);
+    }
+  }
+
+  private List<String> readClosedNames(Connection connection) throws SQLException {
+    return ClosedPartition.listAll(connection).stream()
+        .filter(partition -> partition.namespace().equals(layout.liveNamespace()))
+        .map(ClosedPartition::name)
+        .toList();
   }
 
   void dropQueue(Connection connection) throws SQLException {
