@@ -29,7 +29,9 @@ final class RowBudget {
   /** Returns controls in which a closed window counts as a pause, unless it is extended. */
   ChangeControls getControls() {
     ChangeControls current = controls;
-    return current.waitsForWindow() && System.nanoTime() - extendedUntilNanos >= 0 ? current.withPaused(true) : current;
+    return current.waitsForWindow() && System.nanoTime() - extendedUntilNanos >= 0
+        ? current.withPaused(true)
+        : current;
   }
 
   void extendWindow() {

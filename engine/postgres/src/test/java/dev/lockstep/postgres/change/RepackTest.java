@@ -1,5 +1,4 @@
 package dev.lockstep.postgres.change;
-import dev.lockstep.postgres.table.ClosedPartition;
 
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
@@ -12,6 +11,7 @@ import dev.lockstep.core.model.Repack;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
+import dev.lockstep.postgres.table.ClosedPartition;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -95,12 +95,16 @@ class RepackTest {
   @Test
   void repackKeepsLongNames() throws Exception {
     table =
-        new TableFixture(POSTGRES, "t", """
+        new TableFixture(
+            POSTGRES,
+            "t",
+            """
             CREATE TABLE t (day int PRIMARY KEY) PARTITION BY LIST (day);
             CREATE TABLE %1$s0 PARTITION OF t FOR VALUES IN (0);
             CREATE TABLE %1$s1 PARTITION OF t FOR VALUES IN (1);
             INSERT INTO t VALUES (0)
-            """.formatted("p".repeat(62)));
+            """
+                .formatted("p".repeat(62)));
 
     commitAndCompare(startRepack());
   }
@@ -115,7 +119,6 @@ class RepackTest {
         table.openTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
     table.executeOnBoth("DELETE FROM p0 WHERE id <= 300");
     Connection writer = table.openTransaction(table.duplicateStatement("UPDATE p1 SET n = 1"));
-    
 
     ChangeExecution repack = startRepack("p0");
     waitForWait(repack, "open write transactions");

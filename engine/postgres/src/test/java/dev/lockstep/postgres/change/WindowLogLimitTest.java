@@ -43,8 +43,8 @@ class WindowLogLimitTest {
             .formatted(COLUMNS, INSERT_ROWS);
     try (TableFixture table = new TableFixture(SOURCE, "t", script)) {
       ChangeExecution change = table.beginChange(DDL);
- change.setControls(ChangeControls.DEFAULT.withMaxRowsPerSecond(1));
- change.startBuild();
+      change.setControls(ChangeControls.DEFAULT.withMaxRowsPerSecond(1));
+      change.startBuild();
       waitUntil(() -> getPhase(change, "p0") == PartitionPhase.COPYING);
       change.setControls(CLOSED);
       assertStaysUncopied(change);

@@ -127,7 +127,8 @@ class WindowAndNotificationTest {
             "VOTE_OPENED RUNNING",
             "DECIDED RUNNING",
             "FINISHED COMMITTED");
-    assertThat(listTransitions("second")).containsSubsequence("SUBMITTED RUNNING", "DECIDED ABORTED");
+    assertThat(listTransitions("second"))
+        .containsSubsequence("SUBMITTED RUNNING", "DECIDED ABORTED");
     assertThat(fixture.runCli(0, "status", "first", "--json").stdout()).doesNotContain("secret");
   }
 

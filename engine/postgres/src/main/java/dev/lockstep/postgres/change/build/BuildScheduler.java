@@ -1,5 +1,4 @@
 package dev.lockstep.postgres.change.build;
-import dev.lockstep.postgres.change.build.context.WindowLogLimit;
 
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
@@ -11,6 +10,7 @@ import dev.lockstep.postgres.change.build.context.BuildContext;
 import dev.lockstep.postgres.change.build.context.BuildFailures;
 import dev.lockstep.postgres.change.build.context.BuildFailures.ResumableWork;
 import dev.lockstep.postgres.change.build.context.UpdateRate;
+import dev.lockstep.postgres.change.build.context.WindowLogLimit;
 import dev.lockstep.postgres.change.build.replay.SuspendedPartitions;
 import dev.lockstep.postgres.change.capture.CaptureLifecycle;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints;
@@ -249,7 +249,12 @@ public final class BuildScheduler {
     }
     for (LocalBuild build : builds.values()) {
       if (build.getPhase() != PartitionPhase.PENDING && !build.isReady()) {
-        context.connections().runInTransaction(Durability.ASYNCHRONOUS, connection -> WindowLogLimit.checkLog(connection, build.getTables(), context.throttle()));
+        context
+            .connections()
+            .runInTransaction(
+                Durability.ASYNCHRONOUS,
+                connection ->
+                    WindowLogLimit.checkLog(connection, build.getTables(), context.throttle()));
       }
     }
   }
@@ -264,7 +269,8 @@ public final class BuildScheduler {
   }
 
   private boolean tryStartBuild(LocalBuild build) {
-    if (!admission.canStart(build) || (build.getPhase() == PartitionPhase.PENDING && context.throttle().waitsForWindow())) {
+    if (!admission.canStart(build)
+        || (build.getPhase() == PartitionPhase.PENDING && context.throttle().waitsForWindow())) {
       return false;
     }
     long requiredBytes = admission.getSize(build.getTables()).totalBytes();

@@ -1,15 +1,13 @@
 package dev.lockstep.postgres.change.move;
-import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import dev.lockstep.core.model.PartitionPhase;
 
 import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 
 /** Measures how fast a moving partition grows on its source, while it is being built. */
 final class GrowthMonitor implements AutoCloseable {

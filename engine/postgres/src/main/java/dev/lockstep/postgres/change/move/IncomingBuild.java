@@ -1,5 +1,4 @@
 package dev.lockstep.postgres.change.move;
-import dev.lockstep.postgres.change.build.context.WindowLogLimit;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import dev.lockstep.postgres.change.build.PartitionBuild;
 import dev.lockstep.postgres.change.build.context.BuildFailures;
 import dev.lockstep.postgres.change.build.context.ChunkCursor;
 import dev.lockstep.postgres.change.build.context.LocalRowSource;
+import dev.lockstep.postgres.change.build.context.WindowLogLimit;
 import dev.lockstep.postgres.change.build.verify.BlockVerifier;
 import dev.lockstep.postgres.change.move.RemoteReplay.Round;
 import dev.lockstep.postgres.change.move.SourcePartition.Capture;
@@ -85,7 +85,10 @@ final class IncomingBuild extends PartitionBuild {
   /** Applies the {@link WindowLogLimit} to the source's log. */
   void checkLogSize(Connection sourceConnection) throws SQLException {
     if (context.throttle().waitsForWindow()) {
-      WindowLogLimit.checkLog(sourceConnection, context.source().readCapture(sourceConnection).tables(), context.throttle());
+      WindowLogLimit.checkLog(
+          sourceConnection,
+          context.source().readCapture(sourceConnection).tables(),
+          context.throttle());
     }
   }
 

@@ -6,7 +6,6 @@ import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Move;
-import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
@@ -263,9 +262,7 @@ public final class MoveTargetChange extends ForwardingChange implements TargetCh
                 buildThrottle,
                 spoolDirectory,
                 peers::confirmReplication));
-    GrowthMonitor growth =
-        new GrowthMonitor(
-            source, build);
+    GrowthMonitor growth = new GrowthMonitor(source, build);
     growth.start();
     Thread thread =
         Thread.ofVirtual()

@@ -97,8 +97,10 @@ final class PartitionRebuilder implements AutoCloseable {
         case null -> beginNextPartition();
         case SWAPPED, ABORTED -> cleanUpPartition();
         case BUILDING, PREPARED -> {
-          if (name == null || entries.stream().noneMatch(entry -> entry.pending() && entry.name().equals(name))) {
- openCopy().abort(queue::lockQueue);
+          if (name == null
+              || entries.stream()
+                  .noneMatch(entry -> entry.pending() && entry.name().equals(name))) {
+            openCopy().abort(queue::lockQueue);
           } else if (position.stage() == Stage.BUILDING) {
             startMirroring();
           } else {

@@ -59,7 +59,7 @@ record PartitionSwap(TableLayout layout, String name) {
             },
             connection -> {
               queue.checkNotClosed(connection, name);
- Checkpoints checkpoints = new Checkpoints(layout);
+              Checkpoints checkpoints = new Checkpoints(layout);
               checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
               new ShadowIntegrity(layout).lockAndCheckShadow(connection);
               Jdbc.execute(connection, "LOCK TABLE " + layout.getShadowTable());
@@ -95,10 +95,14 @@ record PartitionSwap(TableLayout layout, String name) {
             "ALTER TABLE %s DETACH PARTITION %s".formatted(layout.getLiveTable(), live),
             "CREATE SCHEMA " + retired,
             "ALTER TABLE %s SET SCHEMA %s".formatted(live, retired),
-            // SET SCHEMA fails if the truncated name of the array type is in use; RENAME selects another.
-"ALTER TABLE %s RENAME TO %s".formatted(copy, quoteIdentifier(temporaryName)),
-"ALTER TABLE %s SET SCHEMA %s".formatted(layout.qualifyShadow(temporaryName), quoteIdentifier(layout.liveNamespace())),
-"ALTER TABLE %s RENAME TO %s".formatted(layout.qualifyLive(temporaryName), quoteIdentifier(name)),
+            // SET SCHEMA fails if the truncated name of the array type is in use; RENAME selects
+            // another.
+            "ALTER TABLE %s RENAME TO %s".formatted(copy, quoteIdentifier(temporaryName)),
+            "ALTER TABLE %s SET SCHEMA %s"
+                .formatted(
+                    layout.qualifyShadow(temporaryName), quoteIdentifier(layout.liveNamespace())),
+            "ALTER TABLE %s RENAME TO %s"
+                .formatted(layout.qualifyLive(temporaryName), quoteIdentifier(name)),
             "ALTER TABLE %s ATTACH PARTITION %s %s".formatted(layout.getLiveTable(), live, bound),
             "ALTER TABLE %s DROP CONSTRAINT %s".formatted(live, getBoundConstraint())));
     return statements;

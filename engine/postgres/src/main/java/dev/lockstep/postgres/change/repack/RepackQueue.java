@@ -1,14 +1,14 @@
 package dev.lockstep.postgres.change.repack;
-import dev.lockstep.postgres.table.ClosedPartition;
-import dev.lockstep.core.SqlState;
 
 import static dev.lockstep.core.Sql.qualifyName;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Repack;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.ChangeEstimator;
+import dev.lockstep.postgres.table.ClosedPartition;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,7 +22,9 @@ import java.util.Map;
  * finished when its OID has left the live table. Every method runs in the caller's transaction.
  */
 record RepackQueue(TableLayout layout, String namespace) {
-  /** {@code pending} is false once the partition was replaced or dropped, and while it is closed. */
+  /**
+   * {@code pending} is false once the partition was replaced or dropped, and while it is closed.
+   */
   record Entry(long oid, String name, long rowCount, long totalBytes, boolean pending) {}
 
   /** Returns the live partitions that {@code repack} includes, the smallest first. */
@@ -108,7 +110,8 @@ record RepackQueue(TableLayout layout, String namespace) {
    */
   void checkNotClosed(Connection connection, String name) throws SQLException {
     if (readClosedNames(connection).contains(name)) {
-      throw new SQLException("partition " + name + " is being archived", SqlState.SERIALIZATION_FAILURE);
+      throw new SQLException(
+          "partition " + name + " is being archived", SqlState.SERIALIZATION_FAILURE);
     }
   }
 

@@ -22,7 +22,8 @@ public final class WindowLogLimit {
     long logBytes =
         Jdbc.queryOne(
             connection,
-            "SELECT coalesce(sum(pg_table_size(to_regclass(name))), 0) FROM unnest(ARRAY[?, ?]) name",
+            "SELECT coalesce(sum(pg_table_size(to_regclass(name))), 0) FROM unnest(ARRAY[?, ?])"
+                + " name",
             row -> row.getLong(1),
             partition.getLogTable(),
             partition.getAlternateLogTable());
