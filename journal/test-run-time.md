@@ -45,3 +45,30 @@ A short reproducer takes about 25 CPU-seconds, of which 18 start its cluster. Th
 Surefire's `balanced` order stays unused: unlike `alphabetical`, it would not fix the order of the methods that share a cluster.
 
 With these changes the whole run took 35 minutes, beside other work: the Java groups 16 to 19, the reproducers until minute 30, and the 120-shard group 5.
+
+## Then it took 51 minutes
+
+The build took 113 s, the Java groups up to 1,767 s, the reproducers until second 2,441, and the 120-shard group 520 s. The figures below come from the logs
+of one full run, and from samples on a machine with a load average of 75 to 300, where only CPU time is comparable. No full run has measured the changes yet.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| After the Java groups, the reproducers were limited by their own pacing | 15, 15, 16 and 14 cases ended in four consecutive minutes: one per sample of 4 s, each of which had found idle processors | A sample then permits one more start for every three spare processors. We expect that to save 150 to 250 s. |
+| All test JVMs, commands and `initdb` runs had the CPU share of one PostgreSQL backend | With autogroups, Linux divides the processors among sessions. Each node and backend has its own, and everything else was in that of `bin/test`. On one core, eight loops in one session got 0.7 s each, and one in another session 4.0 s. | Each test JVM and each reproducer has its own session. One class beside few others took 36 s either way, so this is for timeouts on a saturated machine, not for speed. |
+| The Java groups are limited by the processors | Only about 50 reproducers found 20% of them idle in those 30 minutes | None. More forks or another order would only move reproducers to the end. `bin/test` now prints the utilization during each group. |
+
+| Sample | CPU-seconds | Largest parts |
+|---|--:|---|
+| Five short reproducers | 184 | Agents 41, commands 45, short PostgreSQL processes 24, metadata 20, coordinators 18, gateways 16; the kernel has 29% |
+| Two classes of `engine/postgres` | 90 | PostgreSQL 56, the test JVM's compilers 17 |
+
+| Option | Measured | Verdict |
+|---|---|---|
+| Temporary directories on tmpfs | `initdb`, its sync and the deletion take 1.2 instead of 3 to 4 s, but two engine classes used 147 instead of 142 CPU-seconds | Rejected: it saves waits and no processor time, and the tests would no longer use a disk |
+| Only C1 in the test JVMs | Not tried; an estimated 1 to 2% of the run | The load generators run there |
+
+The target of 25 minutes is out of reach of scheduling: the tests need an estimated 55,000 CPU-seconds, which is 29 minutes of 32 cores, and their profile is flat.
+It needs cheaper starts of nodes, of which the acceptance tests and the reproducers have about 2,000 at 3.5 CPU-seconds each, cheaper running clusters, and a shorter 120-shard group.
+
+`ReplayBoundsTest.prepareSucceedsBesideABulkLoader` depends on the machine's speed: the replay must keep up with 33,000 rows/s, and a batch must end within 500 ms.
+Pinned to two or four contended cores, it failed in two of seven runs. It is unchanged, because a retry of Prepare or a slower loader would weaken it.
