@@ -214,7 +214,7 @@ final class CatalogHandler {
     return layout;
   }
 
-  private CommandResult createPartitionedRange(
+  CommandResult createPartitionedRange(
       Table table, CatalogCommand.CreatePartitionedRange command) {
     PartitionedRange range = command.range();
     NewPartition request =

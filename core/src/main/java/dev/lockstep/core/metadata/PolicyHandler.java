@@ -89,11 +89,11 @@ record PolicyHandler(MetadataState state) {
     }
     var request =
         new CatalogCommand.CreatePartitionedRange(
-            "policy-" + state.position,
+            "",
             table.tableId(),
             table.schemaVersion(),
             new PartitionedRange(0, range.name(), range.lowerBound(), range.upperBound(), key));
-    CommandResult result = new CatalogHandler(state).apply(request);
+    CommandResult result = new CatalogHandler(state).createPartitionedRange(table, request);
     for (int index = 0;
         index < range.leafNames().size() && !(result instanceof Rejected);
         index++) {

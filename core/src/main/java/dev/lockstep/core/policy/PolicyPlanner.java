@@ -49,7 +49,8 @@ public final class PolicyPlanner {
       long upperBound = grid.getBound(index + 1);
       for (TableRange range : ranges) {
         if (range.lowerBound() < upperBound && range.upperBound() > lowerBound) {
-          if (lowerBound < range.lowerBound()) {
+          // A gap that has passed would expire, and then be created again.
+          if (lowerBound < range.lowerBound() && currentKey < range.lowerBound()) {
             created.add(nameRange(catalog, policy, grid, lowerBound, range.lowerBound()));
           }
           lowerBound = range.upperBound();

@@ -1,5 +1,6 @@
 package dev.lockstep.simulator;
 
+import dev.lockstep.simulator.policy.PolicySimulation;
 import dev.lockstep.simulator.build.BuildSimulation;
 import dev.lockstep.simulator.change.ChangeSimulation;
 import dev.lockstep.simulator.failover.FailoverSimulation;
@@ -55,6 +56,9 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--builds", description = "Simulate the build of one partition.")
   boolean builds;
 
+  @Option(names = "--policies", description = "Simulate a partition policy with an archive.")
+  boolean policies;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new SimulatorMain()).execute(arguments));
   }
@@ -81,6 +85,8 @@ public final class SimulatorMain implements Callable<Integer> {
   private Consumer<Scheduler> selectSimulation() {
     if (failover) {
       return FailoverSimulation::run;
+    } else if (policies) {
+      return PolicySimulation::run;
     } else if (builds) {
       return BuildSimulation::run;
     } else if (addedMoves) {

@@ -28,13 +28,13 @@ public final class TableInspector {
       """
       SELECT 'namespace ' || nspname FROM pg_namespace WHERE starts_with(nspname, ?)
       UNION SELECT 'trigger ' || tgname FROM pg_trigger
-        WHERE tgname ~ ? AND tgrelid IN (SELECT relid FROM pg_partition_tree(to_regclass(?)))
+        WHERE tgname ~ ? AND tgname !~ '%s' AND tgrelid IN (SELECT relid FROM pg_partition_tree(to_regclass(?)))
       UNION SELECT 'index ' || relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid
         WHERE relname ~ ? AND indrelid IN (SELECT relid FROM pg_partition_tree(to_regclass(?)))
       UNION SELECT 'the marker of change ' || change_id FROM lockstep.change_state
         WHERE marked AND (record -> 'intent' ->> 'tableId')::bigint = ? AND NOT (%s)
       """
-          .formatted(IS_RETAINING);
+          .formatted(ClosedPartition.NAME_PATTERN, IS_RETAINING);
 
   /**
    * Matches the objects of a running reverse change, which can have the version of either change.

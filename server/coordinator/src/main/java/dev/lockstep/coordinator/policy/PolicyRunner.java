@@ -1,5 +1,8 @@
 package dev.lockstep.coordinator.policy;
 
+import dev.lockstep.sql.key.KeyTypes;
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 import dev.lockstep.client.DropVote;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.ShardMethods;
@@ -40,6 +43,7 @@ final class PolicyRunner implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MAX_CLOCK_AGE = Duration.ofMinutes(1);
   private static final Duration MAX_CAPACITY_AGE = Duration.ofSeconds(10);
+  private static final Duration MAX_KEY_AGE = Duration.ofSeconds(3);
   private static final String CREATE = "create";
   private static final String DROP = "drop";
 
@@ -55,12 +59,15 @@ final class PolicyRunner implements AutoCloseable {
   /** The inputs of the planner. */
   private record Round(Catalog catalog, Table table, PolicyState state, long currentKey) {}
 
+  private record KeyReading(long key, long timeNanos) {}
+
   private final PolicyServices services;
   private final long epoch;
   private final long tableId;
   private final PeriodicTask creations;
   private final PeriodicTask drops;
   private final Map<String, Wait> waitsByStep = new ConcurrentHashMap<>();
+  private @Nullable KeyReading reading;
 
   PolicyRunner(PolicyServices services, long epoch, long tableId) {
     this.services = services;
@@ -97,15 +104,21 @@ final class PolicyRunner implements AutoCloseable {
       return Optional.empty();
     }
     try {
-      long currentKey =
-          new CurrentKeyReader(services.shards(), CALL_TIMEOUT)
-              .readCurrentKey(
-                  table, state.policy(), services.surveys().apply(MAX_CLOCK_AGE).getCurrentTime());
-      return Optional.of(new Round(catalog, table, state, currentKey));
+      return Optional.of(new Round(catalog, table, state, readCurrentKey(table, state)));
     } catch (IOException failure) {
       recordWait(step, table, "", "the current range is unknown: " + failure.getMessage());
       return Optional.empty();
     }
+  }
+
+  /** An integer key costs a connection on several shards, so its reading serves several rounds. */
+  private synchronized long readCurrentKey(Table table, PolicyState state) throws IOException, InterruptedException {
+    if (reading == null || !KeyTypes.isInteger(table.keyType()) || System.nanoTime() - reading.timeNanos() > MAX_KEY_AGE.toNanos()) {
+      Instant time = services.surveys().apply(MAX_CLOCK_AGE).getCurrentTime();
+      long key = new CurrentKeyReader(services.shards(), CALL_TIMEOUT).readCurrentKey(table, state.policy(), time);
+      reading = new KeyReading(key, System.nanoTime());
+    }
+    return reading.key();
   }
 
   private void createRanges() throws InterruptedException {
