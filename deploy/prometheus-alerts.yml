@@ -43,6 +43,12 @@ groups:
           summary: >-
             Shard {{ $labels.shard }} cannot apply {{ $labels.operation }} of change
             {{ $labels.change_id }}: {{ $labels.reason }}
+      - alert: LockstepPartitionPolicyOverdue
+        expr: >-
+          lockstep_partition_policy_overdue_seconds{step="create"} > 600
+          or lockstep_partition_policy_overdue_seconds > 172800
+        annotations:
+          summary: "`lockstep partitions {{ $labels.table }}` names the cause"
       - alert: LockstepRepositoryGap
         expr: lockstep_repository_point_age_seconds > 120
         annotations:

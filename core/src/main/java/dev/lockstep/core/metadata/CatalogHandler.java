@@ -214,8 +214,7 @@ final class CatalogHandler {
     return layout;
   }
 
-  CommandResult createPartitionedRange(
-      Table table, CatalogCommand.CreatePartitionedRange command) {
+  CommandResult createPartitionedRange(Table table, CatalogCommand.CreatePartitionedRange command) {
     PartitionedRange range = command.range();
     NewPartition request =
         new NewPartition(range.name(), range.lowerBound(), range.upperBound(), null);

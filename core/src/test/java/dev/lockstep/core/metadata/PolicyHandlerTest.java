@@ -102,9 +102,12 @@ class PolicyHandlerTest {
     var large = new HostRanking.Host(8, 0.3, 0);
     var full = new HostRanking.Host(8, 0.1, 0);
 
-    assertThat(placeRange(Map.of("shard-0", small, "shard-1", small, "shard-2", large))).isEqualTo(2);
-    assertThat(placeRange(Map.of("shard-0", small, "shard-1", small, "shard-2", large))).isEqualTo(2);
-    assertThat(placeRange(Map.of("shard-0", small, "shard-1", large, "shard-2", large))).isEqualTo(1);
+    assertThat(placeRange(Map.of("shard-0", small, "shard-1", small, "shard-2", large)))
+        .isEqualTo(2);
+    assertThat(placeRange(Map.of("shard-0", small, "shard-1", small, "shard-2", large)))
+        .isEqualTo(2);
+    assertThat(placeRange(Map.of("shard-0", small, "shard-1", large, "shard-2", large)))
+        .isEqualTo(1);
     assertThat(placeRange(Map.of("shard-0", small, "shard-1", full, "shard-2", full))).isEqualTo(0);
     assertThat(placeRange(Map.of("shard-0", full))).isEqualTo(0);
   }

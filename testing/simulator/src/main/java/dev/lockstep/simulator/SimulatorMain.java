@@ -1,11 +1,11 @@
 package dev.lockstep.simulator;
 
-import dev.lockstep.simulator.policy.PolicySimulation;
 import dev.lockstep.simulator.build.BuildSimulation;
 import dev.lockstep.simulator.change.ChangeSimulation;
 import dev.lockstep.simulator.failover.FailoverSimulation;
 import dev.lockstep.simulator.failover.SlowHostSimulation;
 import dev.lockstep.simulator.kernel.Scheduler;
+import dev.lockstep.simulator.policy.PolicySimulation;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine;

@@ -47,7 +47,8 @@ class PolicyOptionsTest {
   void continuesTheNewestRanges(
       KeyType type, String bounds, String interval, ZoneId zone, String now, String expected) {
     Table table = createTable("t", type, bounds);
-    PartitionPolicy policy = new PolicyOptions(1, null, null, null, interval, zone).buildPolicy(table);
+    PartitionPolicy policy =
+        new PolicyOptions(1, null, null, null, interval, zone).buildPolicy(table);
     CalendarGrid grid = new CalendarGrid("t", type, policy.interval());
     long currentKey =
         KeyTypes.isInteger(type) ? Long.parseLong(now) : grid.encodeInstant(Instant.parse(now));
@@ -90,7 +91,8 @@ class PolicyOptionsTest {
     Table namesake = createTable(grid.formatName(10, ""), KeyType.BIGINT, "0");
 
     String created =
-        PolicyPlanner.planCreations(new Catalog(1, List.of(table, namesake)), table, policy, grid, 0)
+        PolicyPlanner.planCreations(
+                new Catalog(1, List.of(table, namesake)), table, policy, grid, 0)
             .getFirst()
             .name();
 
@@ -116,6 +118,11 @@ class PolicyOptionsTest {
       partitions.add(new Partition(index, "p" + index, keys.get(index - 1), keys.get(index), 0));
     }
     return new Table(
-        1, new TableDefinition(name, "", Map.of(), "key", type), 1, TableSchema.EMPTY, List.of(), partitions);
+        1,
+        new TableDefinition(name, "", Map.of(), "key", type),
+        1,
+        TableSchema.EMPTY,
+        List.of(),
+        partitions);
   }
 }

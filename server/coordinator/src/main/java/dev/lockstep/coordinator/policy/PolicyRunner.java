@@ -1,8 +1,5 @@
 package dev.lockstep.coordinator.policy;
 
-import dev.lockstep.sql.key.KeyTypes;
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
 import dev.lockstep.client.DropVote;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.ShardMethods;
@@ -23,13 +20,16 @@ import dev.lockstep.core.policy.NewRange;
 import dev.lockstep.core.policy.PolicyPlanner;
 import dev.lockstep.core.policy.TableRange;
 import dev.lockstep.rpc.RpcException;
+import dev.lockstep.sql.key.KeyTypes;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -112,10 +112,15 @@ final class PolicyRunner implements AutoCloseable {
   }
 
   /** An integer key costs a connection on several shards, so its reading serves several rounds. */
-  private synchronized long readCurrentKey(Table table, PolicyState state) throws IOException, InterruptedException {
-    if (reading == null || !KeyTypes.isInteger(table.keyType()) || System.nanoTime() - reading.timeNanos() > MAX_KEY_AGE.toNanos()) {
+  private synchronized long readCurrentKey(Table table, PolicyState state)
+      throws IOException, InterruptedException {
+    if (reading == null
+        || !KeyTypes.isInteger(table.keyType())
+        || System.nanoTime() - reading.timeNanos() > MAX_KEY_AGE.toNanos()) {
       Instant time = services.surveys().apply(MAX_CLOCK_AGE).getCurrentTime();
-      long key = new CurrentKeyReader(services.shards(), CALL_TIMEOUT).readCurrentKey(table, state.policy(), time);
+      long key =
+          new CurrentKeyReader(services.shards(), CALL_TIMEOUT)
+              .readCurrentKey(table, state.policy(), time);
       reading = new KeyReading(key, System.nanoTime());
     }
     return reading.key();

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AdoptedPolicyTest {
   private static final String QUERY_PARTITIONS =
-      "SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhparent = 'events'::regclass ORDER BY 1";
+      "SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhparent = 'events'::regclass ORDER"
+          + " BY 1";
 
   @Test
   void createsAndArchivesThePartitionsOfAnAdoptedTable(@TempDir Path directory) throws Exception {
@@ -30,7 +31,8 @@ class AdoptedPolicyTest {
         assertThat(cluster.runCli("adopt", shardFile.toString(), "events").exitCode()).isZero();
 
         var output =
-            cluster.runCli("partitions", "events", "--premake=1", "--keep-partitions=0", "--archive", archive);
+            cluster.runCli(
+                "partitions", "events", "--premake=1", "--keep-partitions=0", "--archive", archive);
 
         assertThat(output.exitCode()).as("%s", output).isZero();
         await()

@@ -90,7 +90,8 @@ class PartitionPolicyTest {
     table.runCommand(0, "--keep-partitions=0");
     table.waitForRanges("closed_1");
     var output =
-        fixture.runCli(0, "restore", directory.toString(), "--partition=closed_0", "--into=closed_old");
+        fixture.runCli(
+            0, "restore", directory.toString(), "--partition=closed_0", "--into=closed_old");
     assertThat(output.stderr()).contains("skipping an earlier export of closed_0 with 1 rows");
     assertThat(table.queryTexts("SELECT day FROM closed_old ORDER BY 1")).containsExactly("0", "1");
   }
@@ -133,7 +134,8 @@ class PartitionPolicyTest {
       }
     }
     assertThat(fixture.runCli(2, restore).stderr()).contains("is damaged");
-    assertThat(table.queryTexts("SELECT to_regclass('late_old')::text IS NULL")).containsExactly("t");
+    assertThat(table.queryTexts("SELECT to_regclass('late_old')::text IS NULL"))
+        .containsExactly("t");
   }
 
   @Test
@@ -148,7 +150,8 @@ class PartitionPolicyTest {
           """
               .formatted(index, index + 1));
     }
-    table.executeSql("INSERT INTO hashed VALUES (0, 1, E'a\\tb\\né'), (0, 2, NULL), (0, 3, ''), (10, 1, '')");
+    table.executeSql(
+        "INSERT INTO hashed VALUES (0, 1, E'a\\tb\\né'), (0, 2, NULL), (0, 3, ''), (10, 1, '')");
     fixture.submitCopy("widen", "ALTER TABLE hashed ADD weight int DEFAULT 7", "--postpone");
 
     try (SeaweedServer server = new SeaweedServer(directory)) {
@@ -165,7 +168,8 @@ class PartitionPolicyTest {
       table.runCommand(0, "--off");
     }
 
-    assertThat(table.queryTexts("SELECT concat_ws('|', id, note, weight) FROM hashed_old ORDER BY id"))
+    assertThat(
+            table.queryTexts("SELECT concat_ws('|', id, note, weight) FROM hashed_old ORDER BY id"))
         .containsExactly("1|a\tb\né|7", "2|7", "3||7");
     assertThat(table.listRanges().getLast().leaves())
         .extracting(Partition::shardId)

@@ -36,8 +36,7 @@ record PolicyTable(OperatorFixture fixture, String name) {
 
   void waitForRanges(String... expectedNames) {
     POLLING.until(
-        () -> listRanges().stream().map(TableRange::name).toList(),
-        List.of(expectedNames)::equals);
+        () -> listRanges().stream().map(TableRange::name).toList(), List.of(expectedNames)::equals);
   }
 
   /** Returns whether the reason of a due step contains {@code text}. */

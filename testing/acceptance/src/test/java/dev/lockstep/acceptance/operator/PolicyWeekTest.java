@@ -50,7 +50,8 @@ class PolicyWeekTest {
     try (OperatorFixture fixture = OperatorFixture.startCluster(3)) {
       PolicyTable table = new PolicyTable(fixture, "events");
       table.executeSql(
-          "CREATE TABLE events (time timestamptz, id int, PRIMARY KEY (time, id)) PARTITION BY RANGE (time)");
+          "CREATE TABLE events (time timestamptz, id int, PRIMARY KEY (time, id)) PARTITION BY"
+              + " RANGE (time)");
       table.runCommand(
           0,
           "--interval=" + DAY_SECONDS + "s",
@@ -101,7 +102,8 @@ class PolicyWeekTest {
       TableRange oldest = table.listRanges().getFirst();
       Connection reader = POLLING.ignoreExceptions().until(table::openIdleReader, _ -> true);
       POLLING.until(
-          () -> !table.listRanges().contains(oldest) || table.isWaitingFor("application \"report\""));
+          () ->
+              !table.listRanges().contains(oldest) || table.isWaitingFor("application \"report\""));
       if (table.listRanges().contains(oldest) && table.readCatalog().listPendingDrops().isEmpty()) {
         return reader;
       }
@@ -120,7 +122,8 @@ class PolicyWeekTest {
     int shardId = table.listRanges().getFirst().leaves().getFirst().shardId();
     String primary = readPrimary(fixture, shardId);
     fixture.cluster().getNode(primary).kill();
-    POLLING.until(() -> readPrimary(fixture, shardId), name -> name != null && !name.equals(primary));
+    POLLING.until(
+        () -> readPrimary(fixture, shardId), name -> name != null && !name.equals(primary));
     fixture.cluster().startNodes(primary);
     waitForNextDrop(table);
 
@@ -134,7 +137,13 @@ class PolicyWeekTest {
   }
 
   private static String readPrimary(OperatorFixture fixture, int shardId) {
-    return fixture.cluster().getConnection().metadata().query(new Query.GetTopology()).getShard(shardId).primary();
+    return fixture
+        .cluster()
+        .getConnection()
+        .metadata()
+        .query(new Query.GetTopology())
+        .getShard(shardId)
+        .primary();
   }
 
   private static void waitForNextDrop(PolicyTable table) {
@@ -167,11 +176,13 @@ class PolicyWeekTest {
     try (Connection gateway = table.fixture().cluster().connectToGateway()) {
       while (true) {
         long id = lastId.incrementAndGet();
-        int ageMillis = random.nextBoolean() ? 0 : random.nextInt((KEPT_COUNT + 2) * DAY_SECONDS * 1_000);
+        int ageMillis =
+            random.nextBoolean() ? 0 : random.nextInt((KEPT_COUNT + 2) * DAY_SECONDS * 1_000);
         try {
           Jdbc.execute(
               gateway,
-              "INSERT INTO events VALUES ('%s', %d)".formatted(Instant.now().minusMillis(ageMillis), id));
+              "INSERT INTO events VALUES ('%s', %d)"
+                  .formatted(Instant.now().minusMillis(ageMillis), id));
           acknowledgedIds.add(id);
         } catch (SQLException failure) {
           if (!List.of("55000", "23514").contains(failure.getSQLState())) {
@@ -211,14 +222,16 @@ class PolicyWeekTest {
   }
 
   private void checkRestoredPolicy(Path backup) throws Exception {
-    try (var fixture = new OperatorFixture(new TestCluster(ClusterLayout.ofLocalNodes(1, 1, 1, 1, 1)))) {
+    try (var fixture =
+        new OperatorFixture(new TestCluster(ClusterLayout.ofLocalNodes(1, 1, 1, 1, 1)))) {
       fixture.runCli(0, "restore", backup.toString());
       PolicyTable table = new PolicyTable(fixture, "events");
       table.waitUntilBlockedOn("a restore has suspended the drops");
       TableRange newest = table.listRanges().getLast();
       POLLING.until(() -> !table.listRanges().getLast().equals(newest));
 
-      assertThat(table.runCommand(2, "--keep-partitions=1").stderr()).contains("belongs to cluster");
+      assertThat(table.runCommand(2, "--keep-partitions=1").stderr())
+          .contains("belongs to cluster");
       table.runCommand(0, "--keep-partitions=1", "--archive=" + directory.resolve("new-archive"));
       waitForNextDrop(table);
     }

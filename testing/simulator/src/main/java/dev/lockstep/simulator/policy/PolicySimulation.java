@@ -175,7 +175,12 @@ public final class PolicySimulation {
     long epoch = machine.query(new Query.GetSummary()).lease().epoch();
     applyCommand(
         new ChangeCommand.Submit(
-            changeId, TABLE_ID, getTable().schemaVersion(), ChangePlan.EMPTY, ChangeOptions.DEFAULT, 0));
+            changeId,
+            TABLE_ID,
+            getTable().schemaVersion(),
+            ChangePlan.EMPTY,
+            ChangeOptions.DEFAULT,
+            0));
     applyCommand(new CoordinatorCommand.RecordIntents(epoch, changeId, SHARD_IDS, 0));
     applyCommand(new CoordinatorCommand.OpenVote(epoch, changeId, 0));
     applyCommand(new CoordinatorCommand.DecideCommit(epoch, changeId, SHARD_IDS, 0, 0));
@@ -260,7 +265,9 @@ public final class PolicySimulation {
       acknowledgeRows(leafId, rowCountsByLeafId.getOrDefault(leafId, 0));
     }
     List<Long> pendingIds =
-        machine.query(new Query.GetCatalog()).drops().stream().map(DropRecord::getRelationId).toList();
+        machine.query(new Query.GetCatalog()).drops().stream()
+            .map(DropRecord::getRelationId)
+            .toList();
     machine.apply(++logIndex, new CatalogCommand.ConfirmDrops(pendingIds));
   }
 

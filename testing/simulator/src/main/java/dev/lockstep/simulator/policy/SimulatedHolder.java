@@ -33,19 +33,20 @@ final class SimulatedHolder extends SimulatedNode {
   @Override
   protected void initializeProcess() {
     epoch = 0;
-    schedulePeriodicTimer(
-        (int) ProtocolTimeouts.LEASE_RENEWAL_INTERVAL_MILLIS,
-        this::renewLease);
+    schedulePeriodicTimer((int) ProtocolTimeouts.LEASE_RENEWAL_INTERVAL_MILLIS, this::renewLease);
     schedulePeriodicTimer(
         2_000,
-        () -> simulation.executeQuery(this, new Query.GetSummary(), summary -> observeLease(summary.lease())));
+        () ->
+            simulation.executeQuery(
+                this, new Query.GetSummary(), summary -> observeLease(summary.lease())));
     schedulePeriodicTimer(
         1_000, () -> simulation.executeQuery(this, new Query.GetCatalog(), this::runSteps));
   }
 
   private void renewLease() {
     if (epoch != 0) {
-      simulation.executeCommand(this, new LeaseCommand.RenewLease(epoch, ++renewalCount, List.of()), _ -> {});
+      simulation.executeCommand(
+          this, new LeaseCommand.RenewLease(epoch, ++renewalCount, List.of()), _ -> {});
     }
   }
 
@@ -72,14 +73,17 @@ final class SimulatedHolder extends SimulatedNode {
     }
     long currentKey = simulation.readWallClock();
     for (NewRange range :
-        PolicyPlanner.planCreations(catalog, table, state.policy(), PolicySimulation.GRID, currentKey)) {
+        PolicyPlanner.planCreations(
+            catalog, table, state.policy(), PolicySimulation.GRID, currentKey)) {
       sendCommand(new PolicyCommand.CreateRange(epoch, table.tableId(), range, List.of()));
     }
     switch (PolicyPlanner.planExpiry(table, state, observedLease, currentKey)) {
       case PolicyPlanner.Idle _ -> {}
       case PolicyPlanner.Wait _ -> scheduler.incrementCounter("limited drop");
       case PolicyPlanner.Start(TableRange range) ->
-          sendCommand(new PolicyCommand.StartExpiry(epoch, table.tableId(), range.partitionId(), currentKey));
+          sendCommand(
+              new PolicyCommand.StartExpiry(
+                  epoch, table.tableId(), range.partitionId(), currentKey));
       case PolicyPlanner.Cancel(long expiryId) ->
           sendCommand(new PolicyCommand.CancelExpiry(epoch, table.tableId(), expiryId));
       case PolicyPlanner.Finish(TableRange range, long expiryId) ->
@@ -98,7 +102,8 @@ final class SimulatedHolder extends SimulatedNode {
     for (Partition leaf : range.leaves()) {
       SimulatedOwner owner = simulation.owners.get(leaf.shardId());
       var export =
-          new PolicySimulation.Export(leaf.partitionId(), command.expiryId(), command.schemaVersion());
+          new PolicySimulation.Export(
+              leaf.partitionId(), command.expiryId(), command.schemaVersion());
       simulation.network.<Boolean>call(
           this,
           owner,

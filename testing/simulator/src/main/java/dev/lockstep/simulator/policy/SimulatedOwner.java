@@ -53,7 +53,9 @@ final class SimulatedOwner extends SimulatedNode {
         500,
         () ->
             simulation.executeQuery(
-                this, new Query.GetCatalog(), catalog -> applyCatalog(catalog.restrictToShard(shardId))));
+                this,
+                new Query.GetCatalog(),
+                catalog -> applyCatalog(catalog.restrictToShard(shardId))));
     schedulePeriodicTimer(100, this::insertRow);
     schedulePeriodicTimer(1_000, this::reopenLeaves);
   }
@@ -74,7 +76,9 @@ final class SimulatedOwner extends SimulatedNode {
     storedCatalog = scheduler.drawBoolean(0.5) ? catalog : storedCatalog;
     Table table = catalog.tables().getFirst();
     leavesById.keySet().retainAll(table.partitions().stream().map(Partition::partitionId).toList());
-    table.partitions().forEach(leaf -> leavesById.putIfAbsent(leaf.partitionId(), new Leaf(leaf.name())));
+    table
+        .partitions()
+        .forEach(leaf -> leavesById.putIfAbsent(leaf.partitionId(), new Leaf(leaf.name())));
     if (table.schemaVersion() != schemaVersion) {
       schemaVersion = table.schemaVersion();
       if (hasClosedLeaf()) {
