@@ -38,7 +38,8 @@ public final class ArchiveLoader {
     Source last =
         exports.reversed().stream()
             .map(Manifest::source)
-            .max(Comparator.comparingLong(Source::expiryId).thenComparingLong(Source::schemaVersion))
+            .max(
+                Comparator.comparingLong(Source::expiryId).thenComparingLong(Source::schemaVersion))
             .orElseThrow(
                 () -> new IOException("%s has no export of %s".formatted(location, rangeName)));
     Map<Long, Manifest> exportsByLeafId = new TreeMap<>();
