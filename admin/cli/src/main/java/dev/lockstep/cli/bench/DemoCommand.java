@@ -69,7 +69,7 @@ public final class DemoCommand implements Callable<Integer> {
             new ChangeBenchmark.Disturbances(COORDINATOR_KILL_COUNT, false, 0),
             false);
     ChangeBenchmark.Report report = console.runOnTemporaryCluster(benchmark, layout).report();
-    output.printReport(report, BenchmarkConsole::printReport);
+    output.printReport(report, DemoSummary::printSummary);
     return report.isSuccess() ? 0 : 1;
   }
 
