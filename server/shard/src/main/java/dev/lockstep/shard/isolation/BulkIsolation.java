@@ -1,6 +1,5 @@
 package dev.lockstep.shard.isolation;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.postgres.change.throttle.BackendIsolation;
@@ -34,10 +33,6 @@ public final class BulkIsolation implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BulkIsolation.class);
   private static final Duration ACTIVE_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration STALL_INTERVAL = Duration.ofMillis(10);
-
-  /** A few threads of normal priority can occupy all processors of such a host. */
-  private static final boolean IS_SMALL_HOST = Runtime.getRuntime().availableProcessors() < 4;
 
   /** The gate stops when no bulk process has run for this time. */
   private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(2);
@@ -133,45 +128,12 @@ public final class BulkIsolation implements AutoCloseable {
     while (!closed) {
       try {
         sampleProcesses();
-        if (IS_SMALL_HOST && cgroup != null && !boosted && !isSuspended()) {
-          resolveStalls();
-          continue;
-        }
       } catch (IOException | RuntimeException failure) {
         disableCgroups(failure);
       }
       LockSupport.parkNanos((isActive() ? ACTIVE_INTERVAL : IDLE_INTERVAL).toNanos());
     }
     releaseProcesses();
-  }
-
-  /**
-   * Until the next sample, gives the isolated processes normal priority for one {@link
-   * #STALL_INTERVAL} after each in which none of them ran although one could. That one may hold a
-   * lock of the WAL, for which the others and every commit wait.
-   */
-  private void resolveStalls() throws IOException {
-    List<Integer> pids =
-        processes.keySet().stream().filter(pid -> requireNonNull(processes.get(pid)).isIsolated()).toList();
-    long endNanos = System.nanoTime() + ACTIVE_INTERVAL.toNanos();
-    long previousNanos = sumRunningNanos(pids);
-    while (!closed && (boosted || System.nanoTime() - endNanos < 0)) {
-      long intervalEndNanos = System.nanoTime() + STALL_INTERVAL.toNanos();
-      while (System.nanoTime() - intervalEndNanos < 0) {
-        LockSupport.parkNanos(intervalEndNanos - System.nanoTime());
-      }
-      long runningNanos = sumRunningNanos(pids);
-      adjustPriority(!boosted && runningNanos == previousNanos && hasRunnableProcess(pids), 1);
-      previousNanos = runningNanos;
-    }
-  }
-
-  private static long sumRunningNanos(List<Integer> pids) {
-    return pids.stream().mapToLong(ProcessSample::readRunningNanos).sum();
-  }
-
-  private static boolean hasRunnableProcess(List<Integer> pids) {
-    return pids.stream().flatMap(pid -> ProcessSample.readSample(pid).stream()).anyMatch(ProcessSample::runnable);
   }
 
   private boolean isActive() {

@@ -32,12 +32,6 @@ public record ProcessSample(boolean runnable, long cpuMillis) {
     return Optional.of(new ProcessSample(fields[0].equals("R"), tickCount * MILLIS_PER_TICK));
   }
 
-  /** Returns the CPU time of the single-threaded process {@code pid}, or 0 if it has exited. */
-  static long readRunningNanos(int pid) {
-    String statistics = readProcessFile(pid, "schedstat");
-    return statistics.isEmpty() ? 0 : Long.parseLong(statistics, 0, statistics.indexOf(' '), 10);
-  }
-
   /** Returns the children of the single-threaded process {@code pid}. */
   public static List<Integer> listChildPids(long pid) {
     return Arrays.stream(readProcessFile(pid, "task/" + pid + "/children").split(" "))
