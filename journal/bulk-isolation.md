@@ -67,3 +67,27 @@ showed no gain and was left out. The stalls of about 3 s were [examined later](w
 controller held this host at a lower level, while the new one starts at the maximum; [earlier runs](host-scheduler.md) also
 stalled at high levels. Candidates are the writers that the gate does not reach: checkpoints, the kernel's writeback, and file deletion.
 Quiet hosts with a disk of their own, for which the controller was rewritten, were not measured.
+
+## The slowest writes of a 2-core host
+
+`bench --partitions 36 --rows 100000 --rate 150 --warmup 15 --relocate never --change B`, on three nodes that were pinned to two cores each of a quiet 32-core machine.
+Each variant alternated with its parent. Write p99 before the change was 7 to 11 ms, and 23 in the run marked `*`, which lost time to the hypervisor as `†` did.
+
+| Variant | Time, s | Write p99, ms | Longest write, ms |
+|---|--:|--:|--:|
+| Unchanged, while sampling wait events | 23.8, 17.6, 17.4 | 94, 29, 46 | 157, 109, 89 |
+| A boost starts at 100 ms instead of 1 s (`ce088de9`), likewise | 22.3, 18.1, 20.5 | 39, 164, 43 | 78, 301, 84 |
+| The same with `lockstep.hostProcessorCount=1` | 17.3 | 32 | 81 |
+| Unchanged | 26.8, 31.2†, 18.3, 17.3 | 36, 35, 37, 24 | 113, 99, 93, 54 |
+| A boost of 10 ms after 10 ms without any progress (`e39ca7ef`) | 35.5\*, 15.8, 37.5†, 21.7 | 38, 28, 37, 30 | 72, 47, 64, 68 |
+
+**Both changes were reverted, and the goal of twice the earlier p99 is missed:** it is three to four times.
+
+- **A wrong guess:** the boost is not the cause here. It applied for 0 to 4% of the time, and the hosts were 86 to 90% busy.
+- In the two runs with the longest waits on the sampled server, commits waited for `WALInsert`. We infer that a backend of idle priority was preempted while it held that lock.
+  The second variant addresses this and shortened the longest write, but not beyond the noise. Pinning can also delay the kernel's load balancing, so it deserves a trial on real 2-core hosts.
+- The ordinary second has a p99 of 15 to 30 ms. Its slow commits wait for `SyncRep` and `WALWrite`, mostly during index builds.
+- Work of normal priority took about one core, on a loaded machine: the agent's virtual threads with the relay 0.2, its event loop 0.17, WAL receivers and senders 0.25,
+  clients' backends 0.11, gRPC 0.07 and the compilers 0.05.
+
+A quiet server now reloads `max_wal_size` only after a change of 25% instead of 5%. Its gain was not measured.
