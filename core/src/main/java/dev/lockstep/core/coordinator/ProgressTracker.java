@@ -108,7 +108,9 @@ final class ProgressTracker {
             computeMedian(unfinished, report -> getTracker(report).computeRowsPerSecond()));
     return unfinished.stream()
         .map(report -> measureShard(report, reasons, unreachableShardIds))
-        .sorted(SLOWEST_FIRST)
+        .sorted(
+            Comparator.comparing((SlowShard shard) -> isConverging(shard.shardId()))
+                .thenComparing(SLOWEST_FIRST))
         .toList();
   }
 
@@ -143,11 +145,14 @@ final class ProgressTracker {
     } else if (isEveryShardReady) {
       return controls.postponed() ? Condition.POSTPONED : Condition.FINISHING;
     }
-    return trackers.values().stream()
-            .flatMap(tracker -> tracker.findGrowingCopy().stream())
-            .allMatch(GrowingCopy::isConverging)
+    return trackers.keySet().stream().allMatch(this::isConverging)
         ? Condition.BUILDING
         : Condition.NOT_CONVERGING;
+  }
+
+  private boolean isConverging(int shardId) {
+    ShardProgressTracker tracker = trackers.get(shardId);
+    return tracker == null || tracker.findGrowingCopy().map(GrowingCopy::isConverging).orElse(true);
   }
 
   /** Returns the median of the positive values, or 0 if there is none. */

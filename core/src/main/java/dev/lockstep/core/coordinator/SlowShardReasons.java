@@ -49,7 +49,7 @@ record SlowShardReasons(
     long rateLimit = controls.maxRowsPerSecond();
     if (rateLimit > 0 && rate >= MIN_RATE_LIMIT_UTILIZATION * rateLimit) {
       clauses.add(formatText("at the limit of %,d rows/s", rateLimit));
-    } else if (rate > 0 && rate * MIN_NOTABLE_RATIO <= medianRowsPerSecond) {
+    } else if (rate >= 1 && rate * MIN_NOTABLE_RATIO <= medianRowsPerSecond) {
       clauses.add(
           formatText("%.0f%% of the median shard's rate", 100 * rate / medianRowsPerSecond));
     }

@@ -45,12 +45,13 @@ class ProgressTrackerTest {
             second ->
                 List.of(
                     createCopyReport(0, 1_000 * second, 100_000),
-                    createCopyReport(1, 1_000 * second, 1_000 + 1_100 * second)));
+                    createCopyReport(1, 1_000 * second, 1_000 + 1_100 * second),
+                    createCopyReport(2, 20_000, 100_000)));
 
     assertThat(progress.etaSeconds()).isNull();
     assertThat(progress.condition()).isEqualTo(Condition.NOT_CONVERGING);
     assertThat(progress.percent()).isEqualTo(16);
-    assertThat(progress.slowestShards()).extracting(SlowShard::shardId).containsExactly(1, 0);
+    assertThat(progress.slowestShards()).extracting(SlowShard::shardId).containsExactly(1, 2, 0);
     assertThat(progress.slowestShards().getFirst().reason()).startsWith("not converging");
     assertThat(progress.slowestShards().getLast().etaSeconds()).isEqualTo(105);
   }

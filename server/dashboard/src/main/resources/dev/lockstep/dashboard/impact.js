@@ -12,7 +12,7 @@ export function renderImpact(impact, isRunning) {
   }
   const {before, during, recent, budgetMillis, budgetExplicit} = impact;
   const figures = [
-    [isRunning ? 'Now' : 'During the change', createVerdict(impact.overBudget)],
+    [isRunning ? 'Now' : 'During the change', createVerdict(impact, isRunning ? recent : during)],
     ['p99 before', formatP99(before)],
     ['p99 during', formatP99(during)],
     [isRunning ? 'p99 of the last 15 s' : 'p99 after', formatP99(recent)],
@@ -29,9 +29,15 @@ export function renderImpact(impact, isRunning) {
   );
 }
 
-function createVerdict(overBudget) {
-  const [state, text] = {true: ['FAILED', 'over budget'], false: ['up', 'within budget']}[overBudget] ?? ['UNKNOWN', 'unknown'];
-  return createElement('span', {class: `badge ${state}`}, text);
+/** Blocked writes occupy the clients' connections, so they delay more writes than the p99 shows. */
+function createVerdict({overBudget, before}, period) {
+  const createBadge = (state, text) => createElement('span', {class: `badge ${state}`}, text);
+  if (overBudget !== false) {
+    return overBudget ? createBadge('FAILED', 'over budget') : createBadge('UNKNOWN', 'unknown');
+  }
+  return period.blockedCount > before.blockedCount
+    ? createBadge('degraded', `p99 within budget, but ${formatCount(period.blockedCount)} writes waited for over 1 s`)
+    : createBadge('up', 'within budget');
 }
 
 function formatP99(point) {
