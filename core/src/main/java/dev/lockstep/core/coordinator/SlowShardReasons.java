@@ -43,25 +43,31 @@ record SlowShardReasons(
       clauses.add("waiting for " + report.waitingFor());
     }
     if (tracker.getStallSeconds() >= MIN_NOTABLE_STALL_SECONDS) {
-      clauses.add(formatText("no measurable progress for %,.0f s", tracker.getStallSeconds()));
+      clauses.add(
+          String.format(
+              Locale.ROOT, "no measurable progress for %,.0f s", tracker.getStallSeconds()));
     }
     double rate = tracker.computeRowsPerSecond();
     long rateLimit = controls.maxRowsPerSecond();
     if (rateLimit > 0 && rate >= MIN_RATE_LIMIT_UTILIZATION * rateLimit) {
-      clauses.add(formatText("at the limit of %,d rows/s", rateLimit));
+      clauses.add(String.format(Locale.ROOT, "at the limit of %,d rows/s", rateLimit));
     } else if (rate >= 1 && rate * MIN_NOTABLE_RATIO <= medianRowsPerSecond) {
       clauses.add(
-          formatText("%.0f%% of the median shard's rate", 100 * rate / medianRowsPerSecond));
+          String.format(
+              Locale.ROOT, "%.0f%% of the median shard's rate", 100 * rate / medianRowsPerSecond));
     }
     long rowCount = Work.measureShard(report).totalRows();
     if (medianRowCount > 0 && rowCount >= MIN_NOTABLE_RATIO * medianRowCount) {
-      clauses.add(formatText("%.1f times the median shard's rows", rowCount / medianRowCount));
+      clauses.add(
+          String.format(
+              Locale.ROOT, "%.1f times the median shard's rows", rowCount / medianRowCount));
     }
     return clauses.isEmpty() ? "no partition is being built" : String.join("; ", clauses);
   }
 
   private static String describeGrowth(ShardReport report, GrowingCopy copy) {
-    return formatText(
+    return String.format(
+        Locale.ROOT,
         "%scopying %s at %,.0f rows/s while it grows by %,.0f rows/s",
         copy.isConverging() ? "" : "not converging: ",
         report.partitions().stream()
@@ -92,9 +98,5 @@ record SlowShardReasons(
     return phase == PartitionPhase.CATCHING_UP
         ? "catching up with the writes to"
         : phase.name().toLowerCase(Locale.ROOT);
-  }
-
-  private static String formatText(String template, Object... arguments) {
-    return String.format(Locale.ROOT, template, arguments);
   }
 }
