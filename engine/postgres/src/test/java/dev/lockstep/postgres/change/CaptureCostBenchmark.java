@@ -44,14 +44,18 @@ class CaptureCostBenchmark {
   private static final int ROWS_PER_INSERT = 46;
   private static final int HOT_KEYS_PER_CLIENT = 200;
 
-  private static final String SCHEMA =
+  private static final String COLUMNS =
       """
-      CREATE TABLE t (day int, shipment_id bigint, event_id bigint, occurred_at timestamptz NOT NULL,
-        carrier_code text NOT NULL, location text NOT NULL, payload jsonb, revision bigint NOT NULL DEFAULT 1,
-        PRIMARY KEY (day, shipment_id, event_id)) PARTITION BY RANGE (day);
-      CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (1);
-      INSERT INTO t SELECT 0, i, 0, now(), 'UPS', 'DE Berlin' FROM generate_series(0, 50000) i
+      day int, shipment_id bigint, event_id bigint, occurred_at timestamptz NOT NULL, carrier_code text NOT NULL,
+      location text NOT NULL, payload jsonb, revision bigint NOT NULL DEFAULT 1, PRIMARY KEY (day, shipment_id, event_id)
       """;
+
+  private static final String LOAD_SCRIPT =
+      "INSERT INTO t SELECT 0, i, 0, now(), 'UPS', 'DE Berlin' FROM generate_series(0, 50000) i";
+
+  private static final String SCHEMA =
+      "CREATE TABLE t (%s) PARTITION BY RANGE (day); CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (1); %s"
+          .formatted(COLUMNS, LOAD_SCRIPT);
 
   private static final String DDL =
       "ALTER TABLE t ADD region text GENERATED ALWAYS AS (left(location, 2)) STORED; CREATE INDEX"
@@ -80,7 +84,7 @@ class CaptureCostBenchmark {
   @ParameterizedTest
   @ValueSource(ints = {0, 8})
   void measureCapture(int updateCount) throws Exception {
-    try (TableFixture table = createTable()) {
+    try (TableFixture table = openClients(new TableFixture(POSTGRES, "t", SCHEMA))) {
       measureLoad(table, "no change", updateCount, table.getLayout().getLiveTable());
       ChangeExecution change = table.buildChange(DDL);
       String shadow = table.getLayout().getShadowTable();
@@ -90,8 +94,22 @@ class CaptureCostBenchmark {
     }
   }
 
-  private TableFixture createTable() throws SQLException {
-    TableFixture table = new TableFixture(POSTGRES, "t", SCHEMA);
+  /** Measures the same load before a conversion, while its old tables are retained, and after that. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void measureRetention(int updateCount) throws Exception {
+    try (RetentionFixture fixture = new RetentionFixture(List.of(POSTGRES), COLUMNS, LOAD_SCRIPT)) {
+      TableFixture table = openClients(fixture.getTable());
+      measureLoad(table, "no change", updateCount, table.getLayout().getLiveTable());
+      fixture.commitChange("ALTER TABLE t ALTER occurred_at TYPE timestamptz(0)");
+      fixture.startReplay();
+      measureLoad(table, "retained", updateCount, fixture.getRetainedNamespace() + ".t");
+      fixture.abortAndCleanUp();
+      measureLoad(table, "expired", updateCount, table.getLayout().getLiveTable());
+    }
+  }
+
+  private TableFixture openClients(TableFixture table) throws SQLException {
     for (int index = 0; index < CLIENT_COUNT; index++) {
       Connection client = table.openTransaction("SET application_name = client");
       client.commit();
@@ -107,7 +125,8 @@ class CaptureCostBenchmark {
     String queryWalBytes = "SELECT pg_current_wal_insert_lsn() - '0/0'";
     long walBytes = table.queryNumber(queryWalBytes);
     long clientNanos = readCpuNanos(table, "client");
-    long replayNanos = readCpuNanos(table, table.getLayout().workNamespace());
+    String replayName = table.getLiveNamespace() + "_w%";
+ long replayNanos = readCpuNanos(table, replayName);
     long startNanos = System.nanoTime();
     runLoad(TRANSACTIONS_PER_CLIENT, updateCount);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -120,7 +139,7 @@ class CaptureCostBenchmark {
         updateCount,
         rowCount / seconds,
         (readCpuNanos(table, "client") - clientNanos) / 1e3 / rowCount,
-        (readCpuNanos(table, table.getLayout().workNamespace()) - replayNanos) / 1e3 / rowCount,
+        (readCpuNanos(table, replayName) - replayNanos) / 1e3 / rowCount,
         (table.queryNumber(queryWalBytes) - walBytes) / rowCount);
   }
 
@@ -160,7 +179,7 @@ class CaptureCostBenchmark {
     long nanos = 0;
     for (String pid :
         table.queryValues(
-            "SELECT pid FROM pg_stat_activity WHERE application_name = '"
+            "SELECT pid FROM pg_stat_activity WHERE application_name LIKE '"
                 + applicationName
                 + "'")) {
       String statistics = Files.readString(Path.of("/proc", pid, "schedstat"));
