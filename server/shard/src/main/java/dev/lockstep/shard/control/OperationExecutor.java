@@ -193,9 +193,7 @@ record OperationExecutor(
       case SWAP -> execution.swap(hook, createSwapGate(change));
       case ROLL_BACK -> execution.abort(hook);
       case CLEAN_UP -> {
-        if (state.readPhase(operation.changeId()) == ShardPhase.COMMITTED) {
-          handoff.awaitTargetSwaps(change);
-        }
+        handoff.awaitTargetSwaps(change);
         execution.cleanUp();
         store.clearMarker(operation.changeId());
       }

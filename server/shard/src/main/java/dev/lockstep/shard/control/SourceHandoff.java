@@ -212,12 +212,24 @@ record SourceHandoff(
   }
 
   /**
-   * Throws 55000 unless each target has swapped. Until then the retired partitions may be the only
-   * usable ones.
+   * Throws 55000 unless each target of the partitions that the cleanup of {@code change} drops has
+   * swapped. Until then these may be the only usable ones.
    */
   void awaitTargetSwaps(LocalChange change) throws SQLException, InterruptedException {
-    for (int targetId : SourceDrain.listTargetIds(change.getIntent())) {
-      if (!awaitSwap(targetId, change.getRecord().changeId())) {
+    Intent intent = change.getIntent();
+    Reversal reversal = intent.plan().reversal();
+    if (state.readPhase(intent.changeId()) == ShardPhase.COMMITTED) {
+      awaitSwaps(SourceDrain.listTargetIds(intent), intent.changeId());
+    } else if (reversal != null && intent.plan().restoresTables()) {
+      awaitSwaps(
+          reversal.retainedPlan().listOutgoingMoves(shardId).stream().map(Move::targetShardId).distinct().toList(),
+          reversal.retainedChangeId());
+    }
+  }
+
+  private void awaitSwaps(List<Integer> targetIds, String changeId) throws SQLException, InterruptedException {
+    for (int targetId : targetIds) {
+      if (!awaitSwap(targetId, changeId)) {
         throw new SQLException(
             "the swap of shard %d, which receives partitions of this shard".formatted(targetId),
             SqlState.NOT_IN_PREREQUISITE_STATE);
