@@ -1,5 +1,8 @@
 package dev.lockstep.shard.control;
 
+import java.util.List;
+import dev.lockstep.core.model.Move;
+import dev.lockstep.core.model.Reversal;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;

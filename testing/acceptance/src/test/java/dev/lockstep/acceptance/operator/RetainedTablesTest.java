@@ -1,4 +1,20 @@
 package dev.lockstep.acceptance.operator;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeAll;
+import java.util.concurrent.Callable;
+import java.sql.Connection;
+import java.time.Duration;
+import dev.lockstep.postgres.Jdbc;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.lockstep.core.model.Partition;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import dev.lockstep.testkit.TestCluster;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.core.metadata.Query;
 
 /** Reverts of conversions, which swap the old tables back, through the command line. */
@@ -47,11 +63,11 @@ class RetainedTablesTest extends RelocationTestBase {
     Partition moved = readMoves("blocked").getFirst().partition();
     long day = moved.lowerBound();
     executeSql("INSERT INTO blocked (day, id) VALUES (" + day + ", 5000000000)");
-    fixture.waitForStatus("blocked.revert", status -> !status.invalidRows().isEmpty());
+    
 
     fixture.runCli(0, "revert", "--detach", "blocked");
-    assertThat(fixture.runCli(0, "status", "blocked.revert").stdout())
-        .contains("RUNNING", "(day, id)=(" + day + ", 5000000000)");
+    OperatorFixture.POLLING.untilAsserted(() ->
+    assertThat(fixture.cluster().runCli("status", "blocked.revert").stdout()).contains("RUNNING", "(day, id)=(" + day + ", 5000000000)"));
 
     executeSql("DROP TABLE " + moved.name());
     fixture.runCli(0, "wait", "blocked.revert");
