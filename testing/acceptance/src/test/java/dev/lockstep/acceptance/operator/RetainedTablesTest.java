@@ -65,12 +65,14 @@ class RetainedTablesTest extends RelocationTestBase {
     executeSql("INSERT INTO blocked (day, id) VALUES (" + day + ", 5000000000)");
     
 
-    fixture.runCli(0, "revert", "--detach", "blocked");
+    
     OperatorFixture.POLLING.untilAsserted(() ->
     assertThat(fixture.cluster().runCli("status", "blocked.revert").stdout()).contains("RUNNING", "(day, id)=(" + day + ", 5000000000)"));
 
+    assertThat(fixture.runCli(2, "revert", "blocked").stderr()).contains("5000000000");
+
     executeSql("DROP TABLE " + moved.name());
-    fixture.runCli(0, "wait", "blocked.revert");
+    OperatorFixture.POLLING.untilAsserted(() -> fixture.runCli(0, "revert", "blocked"));
     assertThat(queryGateway("SELECT count(number) FROM blocked")).containsExactly("2500");
     waitUntilVerified("blocked");
   }
