@@ -153,6 +153,24 @@ class RetainedSchemaTest {
   }
 
   @Test
+  void keepsTheOldValuesOfARowThatMovesToAnotherPartition() throws Exception {
+    try (RetentionFixture fixture =
+        createFixture("day int, id int, v int, PRIMARY KEY (day, id)", "INSERT INTO t VALUES (0, 1, 1)")) {
+      fixture.commitChange("ALTER TABLE t DROP v");
+      fixture.execute(0, "UPDATE t SET day = 1");
+      fixture.prepareRevert();
+      fixture.handOffAllShards();
+      fixture.getChange(0).swap(NO_HOOK, SwapGate.NONE);
+      List<String> values = fixture.queryValues(0, "SELECT v FROM p1");
+      assertThat(values).hasSize(1);
+      OpenBug.expectFailure(
+          "revert-row-movement: a dropped column gets its default",
+          AssertionError.class,
+          () -> assertThat(values).containsExactly("1"));
+    }
+  }
+
+  @Test
   void refusesDirectWritesToTheRetainedTables() throws Exception {
     try (RetentionFixture fixture =
         createFixture(

@@ -40,6 +40,7 @@ final class LogFollower implements AutoCloseable {
       Supplier<List<Move>> moves,
       BooleanSupplier replicationConfirmation) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
@@ -94,6 +95,10 @@ final class LogFollower implements AutoCloseable {
         } catch (SQLException failure) {
           failureMessage = SqlFailures.describeFailure(failure);
           pause = SqlFailures.isTransient(failure) ? ROUND_INTERVAL : RETRY_INTERVAL;
+        } catch (RuntimeException defect) {
+          LOG.error("{}: unexpected exception", state.layout().workNamespace(), defect);
+          failureMessage = "internal error: " + defect;
+          pause = RETRY_INTERVAL;
         }
         Thread.sleep(pause);
       }
