@@ -94,7 +94,9 @@ class CaptureCostBenchmark {
     }
   }
 
-  /** Measures the same load before a conversion, while its old tables are retained, and after that. */
+  /**
+   * Measures the same load before a conversion, while its old tables are retained, and after that.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 8})
   void measureRetention(int updateCount) throws Exception {
@@ -126,7 +128,7 @@ class CaptureCostBenchmark {
     long walBytes = table.queryNumber(queryWalBytes);
     long clientNanos = readCpuNanos(table, "client");
     String replayName = table.getLiveNamespace() + "_w%";
- long replayNanos = readCpuNanos(table, replayName);
+    long replayNanos = readCpuNanos(table, replayName);
     long startNanos = System.nanoTime();
     runLoad(TRANSACTIONS_PER_CLIENT, updateCount);
     double seconds = (System.nanoTime() - startNanos) / 1e9;

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change;
 
+import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -155,7 +156,8 @@ class RetainedSchemaTest {
   @Test
   void keepsTheOldValuesOfARowThatMovesToAnotherPartition() throws Exception {
     try (RetentionFixture fixture =
-        createFixture("day int, id int, v int, PRIMARY KEY (day, id)", "INSERT INTO t VALUES (0, 1, 1)")) {
+        createFixture(
+            "day int, id int, v int, PRIMARY KEY (day, id)", "INSERT INTO t VALUES (0, 1, 1)")) {
       fixture.commitChange("ALTER TABLE t DROP v");
       fixture.execute(0, "UPDATE t SET day = 1");
       fixture.prepareRevert();

@@ -1,8 +1,5 @@
 package dev.lockstep.shard.control;
 
-import java.util.List;
-import dev.lockstep.core.model.Move;
-import dev.lockstep.core.model.Reversal;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -15,7 +12,9 @@ import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.core.model.Reversal;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
@@ -24,6 +23,7 @@ import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.state.StateStore;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -225,12 +225,16 @@ record SourceHandoff(
       awaitSwaps(SourceDrain.listTargetIds(intent), intent.changeId());
     } else if (reversal != null && intent.plan().restoresTables()) {
       awaitSwaps(
-          reversal.retainedPlan().listOutgoingMoves(shardId).stream().map(Move::targetShardId).distinct().toList(),
+          reversal.retainedPlan().listOutgoingMoves(shardId).stream()
+              .map(Move::targetShardId)
+              .distinct()
+              .toList(),
           reversal.retainedChangeId());
     }
   }
 
-  private void awaitSwaps(List<Integer> targetIds, String changeId) throws SQLException, InterruptedException {
+  private void awaitSwaps(List<Integer> targetIds, String changeId)
+      throws SQLException, InterruptedException {
     for (int targetId : targetIds) {
       if (!awaitSwap(targetId, changeId)) {
         throw new SQLException(

@@ -1,21 +1,22 @@
 package dev.lockstep.acceptance.operator;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.concurrent.Callable;
-import java.sql.Connection;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.testkit.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.lockstep.core.model.Partition;
-import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import dev.lockstep.testkit.TestCluster;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.lockstep.core.metadata.Query;
 
 /** Reverts of conversions, which swap the old tables back, through the command line. */
 class RetainedTablesTest extends RelocationTestBase {
@@ -47,10 +48,12 @@ class RetainedTablesTest extends RelocationTestBase {
     fixture.runCli(0, "revert", table);
     expectedRows.addAll(stopWriters(List.of(writer)));
 
-    assertThat(queryGateway("SELECT id || '=' || amount FROM " + table + " WHERE id > 0 ORDER BY id"))
+    assertThat(
+            queryGateway("SELECT id || '=' || amount FROM " + table + " WHERE id > 0 ORDER BY id"))
         .isEqualTo(expectedRows);
     assertThat(queryGateway(QUERY_OLD_ROWS.replace("@", table))).isEqualTo(expectedOldRows);
-    assertThat(queryGateway("SELECT id FROM " + table + " WHERE id < 0 AND amount <> id")).isEmpty();
+    assertThat(queryGateway("SELECT id FROM " + table + " WHERE id < 0 AND amount <> id"))
+        .isEmpty();
     assertThat(queryGateway("SELECT number FROM " + table)).doesNotHaveDuplicates();
     assertThat(readOwnerIds(table)).isEqualTo(ownerIds);
     waitUntilVerified(table);
@@ -63,11 +66,11 @@ class RetainedTablesTest extends RelocationTestBase {
     Partition moved = readMoves("blocked").getFirst().partition();
     long day = moved.lowerBound();
     executeSql("INSERT INTO blocked (day, id) VALUES (" + day + ", 5000000000)");
-    
 
-    
-    OperatorFixture.POLLING.untilAsserted(() ->
-    assertThat(fixture.cluster().runCli("status", "blocked.revert").stdout()).contains("RUNNING", "(day, id)=(" + day + ", 5000000000)"));
+    OperatorFixture.POLLING.untilAsserted(
+        () ->
+            assertThat(fixture.cluster().runCli("status", "blocked.revert").stdout())
+                .contains("RUNNING", "(day, id)=(" + day + ", 5000000000)"));
 
     assertThat(fixture.runCli(2, "revert", "blocked").stderr()).contains("5000000000");
 
@@ -86,7 +89,8 @@ class RetainedTablesTest extends RelocationTestBase {
     executeSql(
         "CREATE TABLE %s PARTITION OF extended FOR VALUES FROM (%d) TO (%d)"
             .formatted(moved.name(), moved.lowerBound(), moved.upperBound()));
-    executeSql("INSERT INTO extended (day, id, note) VALUES (" + moved.lowerBound() + ", 1, 'new')");
+    executeSql(
+        "INSERT INTO extended (day, id, note) VALUES (" + moved.lowerBound() + ", 1, 'new')");
 
     fixture.runCli(0, "revert", "extended");
     assertThat(queryGateway("SELECT note FROM " + moved.name() + " WHERE number > 0"))
@@ -142,7 +146,13 @@ class RetainedTablesTest extends RelocationTestBase {
   private static void replacePrimary(int shardId) throws Exception {
     TestCluster cluster = fixture.cluster();
     Callable<String> primaryQuery =
-        () -> cluster.getConnection().metadata().query(new Query.GetTopology()).getShard(shardId).primary();
+        () ->
+            cluster
+                .getConnection()
+                .metadata()
+                .query(new Query.GetTopology())
+                .getShard(shardId)
+                .primary();
     cluster.awaitReplicasCaughtUp(Duration.ofMinutes(2));
     String primary = OperatorFixture.POLLING.until(primaryQuery, Objects::nonNull);
     cluster.getNode(primary).kill();

@@ -24,6 +24,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the retained partitions current whose live partitions are on one shard. Thread-safe. */
 @SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
