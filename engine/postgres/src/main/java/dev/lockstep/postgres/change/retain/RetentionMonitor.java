@@ -59,7 +59,7 @@ final class RetentionMonitor {
                   row -> row.getLong(1),
                   state.layout().shadowNamespace(),
                   state.layout().workNamespace());
-          for (long oid : droppedOids) {
+          for (long oid : List.copyOf(droppedOids)) {
             Jdbc.update(
                 connection,
                 "DELETE FROM " + state.getLogTable() + " WHERE partition_oid = ?::oid",

@@ -61,6 +61,7 @@ import java.util.stream.Collectors;
  * <p>It never mirrors a write, because the old schema may reject the row. So every shard hands off
  * as the source of a move does: the COMMIT follows a last replay behind a closed gate.
  */
+@SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
 public final class ReverseChange implements ChangeExecution, SourceChange, TargetChange {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final Set<Stage> OPEN_STAGES = Set.of(Stage.CAPTURING, Stage.REPLAYING);
