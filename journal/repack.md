@@ -35,3 +35,9 @@ This was found by reading, not by a test. A repack now skips closed partitions, 
   delays the drain as well as the swap.
 - `DETACH PARTITION` needs ACCESS EXCLUSIVE on the parent. The repack of an old partition therefore briefly stops the shard's writers of today's.
   The exchange of files is the way to remove that.
+
+## Under faults
+
+`lockstep chaos --no-resource-faults --seed 11 --duration 150s`, with the weight of repacks raised from 1 to 21, ran on a saturated machine. All 12 changes
+committed, 6 of them repacks, under 35 faults and 40,024 successful operations, with no violation. The write stall of a swap and the speed
+at the reference size are not measured.

@@ -57,6 +57,7 @@ final class ChangeOperator {
           Scenario.NO_REWRITE,
           Scenario.MOVE,
           Scenario.MOVE,
+          Scenario.REPACK,
           Scenario.POSTPONED,
           Scenario.CANCELLED,
           Scenario.INVALID);
