@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 
 /** A cluster that a test controls through the command line. */
@@ -76,6 +77,19 @@ record OperatorFixture(TestCluster cluster) implements AutoCloseable {
     long epoch = POLLING.until(this::readLease, next -> next.epoch() > lease.epoch()).epoch();
     cluster.startNodes(lease.holder());
     return epoch;
+  }
+
+  /**
+   * Waits until each shard has returned to its preferred node. That switchover follows a failover
+   * once no change runs, and would interrupt the next test's transactions and direct connections.
+   */
+  void waitForPreferredPrimaries() throws InterruptedException {
+    for (int shardId : IntStream.range(0, SHARD_COUNT).toArray()) {
+      POLLING.until(
+          () -> cluster.getConnection().metadata().query(new Query.GetTopology()).getShard(shardId),
+          placement -> placement.replicas().getFirst().equals(placement.primary()));
+    }
+    cluster.awaitReplicasCaughtUp(Duration.ofMinutes(2));
   }
 
   private CoordinatorLease readLease() {

@@ -61,6 +61,7 @@ class RepackCommandTest extends RelocationTestBase {
                   .isEqualTo(totals);
             });
     fixture.runCli(0, "alter", "-c", "ALTER TABLE bloated ADD extra int");
+    fixture.waitForPreferredPrimaries();
   }
 
   @Test

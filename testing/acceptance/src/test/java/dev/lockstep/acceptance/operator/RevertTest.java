@@ -76,6 +76,7 @@ class RevertTest {
     assertThat(readDefinition("events")).isEqualTo(expectedDefinition);
     fixture.runCli(0, "revert", "moved");
     waitUntilVerified("events");
+    fixture.waitForPreferredPrimaries();
   }
 
   @Test
@@ -118,6 +119,7 @@ class RevertTest {
     assertThat(queryGateway("SELECT indexname FROM pg_indexes WHERE tablename = 'parcels_6'"))
         .containsExactlyInAnyOrder("parcels_6_pkey", "parcels_6_note_idx", "parcels_6_amount_idx");
     waitUntilVerified("parcels");
+    fixture.waitForPreferredPrimaries();
   }
 
   @Test
