@@ -264,13 +264,35 @@ class SwapSafetyTest extends CutoverTestBase {
     Connection reader = adopted.openSession(POSTGRES.getAdminLogin());
     Jdbc.execute(reader, "SET ROLE pg_read_all_data");
 
-    adopted.executeOnBoth("ALTER TABLE p0 ENABLE ROW LEVEL SECURITY");
+    adopted.executeOnBoth(
+        "ALTER TABLE p0 ENABLE ROW LEVEL SECURITY; UPDATE t SET n = 1 WHERE id = 3");
 
-    String query = "TABLE " + adopted.getLayout().qualifyShadow("p0");
-    OpenBug.expectFailure(
-        "adoption-7: only a running agent enables the row security of the copy",
-        AssertionError.class,
-        () -> assertThat(Jdbc.queryList(reader, query, _ -> true)).isEmpty());
+    TableLayout layout = adopted.getLayout();
+    String log = layout.qualifyWork("log_" + adopted.queryNumber("SELECT 'p0'::regclass::oid"));
+    for (String name : List.of(layout.getShadowTable(), layout.qualifyShadow("p0"), log)) {
+      assertThat(adopted.queryNumber("SELECT count(*) FROM " + name)).as(name).isPositive();
+      assertThat(Jdbc.queryList(reader, "TABLE " + name, _ -> true)).as(name).isEmpty();
+    }
+  }
+
+  @Test
+  void retiredTableIsHiddenAndTheNewOneIsNot() throws Exception {
+    TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 300));
+    ChangeExecution change = adopted.buildChange(DDL);
+    adopted.prepareChange(change);
+    Connection reader = adopted.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(reader, "SET ROLE pg_read_all_data");
+
+    change.swap(NO_HOOK, SwapGate.NONE);
+
+    String retired = adopted.getLayout().retiredNamespace();
+    for (String name : List.of("t", "p0")) {
+      assertThat(adopted.queryNumber("SELECT count(*) FROM " + retired + "." + name)).isPositive();
+      assertThat(Jdbc.queryList(reader, "TABLE " + retired + "." + name, _ -> true)).isEmpty();
+      assertThat(
+              Jdbc.queryList(reader, "TABLE " + adopted.getLayout().qualifyLive(name), _ -> true))
+          .isNotEmpty();
+    }
   }
 
   @Test

@@ -145,7 +145,7 @@ public record CaptureTriggers(List<String> loggedColumns) {
   /** Makes the triggers of {@code partition} write to {@code logSegment}. */
   public void startLogging(Connection connection, PartitionTables partition, String logSegment)
       throws SQLException {
-    partition.copyRowSecurity(connection, logSegment);
+    partition.enableRowSecurity(connection, logSegment);
     Jdbc.execute(
         connection,
         buildFunction(

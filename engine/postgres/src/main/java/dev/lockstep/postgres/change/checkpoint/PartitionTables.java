@@ -36,17 +36,13 @@ public record PartitionTables(TableLayout layout, long oid, String liveNamespace
         getLiveTable());
   }
 
-  /**
-   * Hides the keys in {@code logSegment} from other roles if the live partition has row security.
-   */
-  public void copyRowSecurity(Connection connection, String logSegment) throws SQLException {
+  /** Hides the keys in {@code logSegment} of an adopted table from members of pg_read_all_data. */
+  public void enableRowSecurity(Connection connection, String logSegment) throws SQLException {
     if (layout.sharesNamespace()
         && Jdbc.queryOne(
             connection,
-            "SELECT count(*) > 0 FROM pg_class live, pg_class log WHERE live.oid = ?::oid AND"
-                + " log.oid = ?::regclass AND live.relrowsecurity AND NOT log.relrowsecurity",
+            "SELECT NOT relrowsecurity FROM pg_class WHERE oid = ?::regclass",
             row -> row.getBoolean(1),
-            oid,
             logSegment)) {
       Jdbc.execute(connection, "ALTER TABLE " + logSegment + " ENABLE ROW LEVEL SECURITY");
     }

@@ -46,7 +46,7 @@ public final class RenameSwap implements SwapMethod {
       keys = ForeignKey.readKeys(connection, layout);
     }
     List<String> statements =
-        new ArrayList<>(new RowSecurity(layout).readDisableStatements(connection));
+        new ArrayList<>(new RowSecurity(layout).readSwapStatements(connection));
     keys.forEach(key -> statements.add(key.dropStatement()));
     sequences.forEach(sequence -> statements.add(sequence.buildReleaseStatement()));
     statements.add("CREATE SCHEMA " + Sql.quoteIdentifier(layout.retiredNamespace()));

@@ -12,8 +12,9 @@ import java.sql.SQLException;
 import java.util.List;
 
 /**
- * Follows the row security that a direct client enables during a copy. Members of pg_read_all_data
- * need no grant to read the shadow and the logs.
+ * The shadow, the logs and the retired relations of an adopted table have row security without a
+ * policy. Members of pg_read_all_data need no grant to read them, and a direct client can enable
+ * row security on the live table while no agent runs. See journal/shadow-row-security.md.
  */
 public record RowSecurity(TableLayout layout) {
   /** A copy that does not exist has a null flag. */
@@ -23,18 +24,22 @@ public record RowSecurity(TableLayout layout) {
       FROM pg_class live, LATERAL (VALUES (?::text, live.relname::text), (?, 'log_' || live.oid),
         (?, 'log_' || live.oid || '_alternate')) copy(namespace, name)
       WHERE live.oid = ANY (ARRAY(SELECT to_regclass(?)::oid UNION ALL SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass(?)))
-        AND live.relrowsecurity
         AND NOT (SELECT relrowsecurity FROM pg_class WHERE oid = to_regclass(format('%I.%I', namespace, name)))
       """;
 
-  private static final String QUERY_OBSOLETE =
+  private static final String QUERY_SWAP_STATEMENTS =
       """
       SELECT format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY', oid::regclass) FROM pg_class
       WHERE oid IN (SELECT relid FROM pg_partition_tree(?::regclass)) AND relrowsecurity
         AND relname NOT IN (SELECT relname FROM pg_partition_tree(?::regclass) JOIN pg_class ON oid = relid WHERE relrowsecurity)
+      UNION ALL SELECT format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY', oid::regclass) FROM pg_class
+      WHERE oid IN (SELECT relid FROM pg_partition_tree(?::regclass)) AND NOT relrowsecurity
       """;
 
-  /** Skips each locked table until the next call, because writers queue behind the lock request. */
+  /**
+   * Protects the relations of a change that release 0.2.0 began. Skips each locked table until the
+   * next call, because writers queue behind the lock request.
+   */
   public void protectCopies(ChangeConnections connections)
       throws SQLException, InterruptedException {
     if (!layout.sharesNamespace()) {
@@ -67,13 +72,16 @@ public record RowSecurity(TableLayout layout) {
         layout.getLiveTable());
   }
 
-  /** Undoes {@link #protectCopies} where the client has disabled row security again. */
-  List<String> readDisableStatements(Connection connection) throws SQLException {
+  /**
+   * Returns the statements that give the shadow the live table's flags, and protect the live one.
+   */
+  List<String> readSwapStatements(Connection connection) throws SQLException {
     return Jdbc.queryList(
         connection,
-        QUERY_OBSOLETE,
+        QUERY_SWAP_STATEMENTS,
         row -> row.getString(1),
         layout.getShadowTable(),
+        layout.getLiveTable(),
         layout.getLiveTable());
   }
 }

@@ -112,6 +112,11 @@ public record RelationDefinition(
         "CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING GENERATED INCLUDING STORAGE INCLUDING COMPRESSION)%s"
             .formatted(layout.qualifyShadow(name), likeClause, storageClauses));
     statements.addAll(Privileges.allowGrantors(layout, tableStatements));
+    if (layout.sharesNamespace()) {
+      // Members of pg_read_all_data need no grant, and the live table can get row security any
+      // time.
+      statements.add("ALTER TABLE " + layout.qualifyShadow(name) + " ENABLE ROW LEVEL SECURITY");
+    }
     if (bound != null) {
       statements.add(
           "ALTER TABLE %s ATTACH PARTITION %s %s"

@@ -18,8 +18,9 @@ import java.util.TreeMap;
 public final class CloneCheck {
   private static final int MAX_REPORTED_DIFFERENCES = 10;
 
-  /** The swap sets it together with the policies. */
-  private static final Set<String> SWAP_PROPERTIES = Set.of("relforcerowsecurity");
+  /** The swap sets these together with the policies. */
+  private static final Set<String> SWAP_PROPERTIES =
+      Set.of("relrowsecurity", "relforcerowsecurity");
 
   private CloneCheck() {}
 
