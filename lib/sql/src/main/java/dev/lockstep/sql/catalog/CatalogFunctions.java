@@ -105,6 +105,7 @@ record CatalogFunctions(String remoteRelations) {
             ? "COALESCE(" + call + ", " + renderLookup(relation, name) + ")"
             : renderCallOnParent(call, relation);
       }
+      case "pg_partition_root" -> equals(LOCAL) ? null : renderCallOnParent(call, first);
       case "pg_table_is_visible" ->
           "COALESCE(" + call + ", " + renderLookup(first, "name") + " IS NOT NULL)";
       default -> null;
@@ -115,7 +116,7 @@ record CatalogFunctions(String remoteRelations) {
     return index < arguments.size() ? "(" + arguments.get(index) + ")::bool" : "false";
   }
 
-  /** A constraint that is not inherited has a virtual OID in the range of its partition. */
+  /** A constraint has a virtual OID in the range of its partition. */
   private @Nullable String renderConstraintCall(TokenRange call, TokenRange oid, String property) {
     return equals(LOCAL)
         ? null

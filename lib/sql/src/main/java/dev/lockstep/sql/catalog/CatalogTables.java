@@ -231,7 +231,7 @@ final class CatalogTables {
           CROSS JOIN pg_catalog.jsonb_each(r.constraints) AS entry (key, document)
           LEFT JOIN pg_catalog.pg_constraint p
             ON p.conrelid = r.parent AND p.conname = document ->> 'parent_name',
-          pg_catalog.jsonb_populate_record(p, document || pg_catalog.jsonb_build_object('oid', COALESCE(p.oid::text, key),
+          pg_catalog.jsonb_populate_record(p, document || pg_catalog.jsonb_build_object('oid', key,
             'conparentid', CASE document ->> 'conparentid' WHEN '0' THEN 0 ELSE p.oid END)) AS k
           WHERE k.conname !~ %s
           """

@@ -6,6 +6,7 @@ import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Words;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.RelationReference;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,14 @@ final class CatalogView {
           tables columns table_constraints key_column_usage constraint_column_usage
           table_privileges column_privileges role_table_grants role_column_grants
           """);
+
+  /** The other views of information_schema that sharding does not affect, or that are rewritten. */
+  private static final Pattern SUPPORTED_INFORMATION_SCHEMA_VIEW =
+      Pattern.compile(
+          "schemata|sequences|views|routines|parameters|triggers|referential_constraints|attributes"
+              + "|element_types|character_sets|information_schema_catalog_name|user_defined_types"
+              + "|(collation|domain|foreign_|sql_|user_mapping|view_).*|.*_(roles|authorizations)"
+              + "|(role_)?(routine|udt|usage)_(grants|privileges)");
 
   /** Before version 18, the name of a NOT NULL constraint has the number of its column. */
   private static final String EXCLUDE_EARLY_NOT_NULL =
@@ -48,21 +58,6 @@ final class CatalogView {
         JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
         JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
       WHERE nspname ~ '^lockstep_t[0-9]+$' AND contype IN ('p', 'u', 'c', 'n') AND conname !~ '^lockstep_'
-        AND pg_catalog.pg_has_role(pg_catalog.to_regrole('operator'), 'USAGE')
-        AND NOT pg_catalog.pg_has_role(relowner, 'USAGE'))
-      """;
-
-  /** Like {@link #CONSTRAINT_COLUMNS}. Version 17 has changed the format of check_clause. */
-  private static final String CHECK_CONSTRAINTS =
-      """
-      (SELECT * FROM information_schema.check_constraints UNION ALL
-      SELECT DISTINCT pg_catalog.current_database(), 'public'::name, conname,
-        CASE WHEN pg_catalog.current_setting('server_version_num')::int4 < 170000
-          THEN pg_catalog.substr(pg_catalog.pg_get_constraintdef(k.oid), 7)
-          ELSE pg_catalog.pg_get_expr(conbin, conrelid) END
-      FROM pg_catalog.pg_constraint k JOIN pg_catalog.pg_class c ON c.oid = conrelid
-        JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-      WHERE nspname ~ '^lockstep_t[0-9]+$' AND contype = 'c' AND coninhcount = 0 AND conname !~ '^lockstep_'
         AND pg_catalog.pg_has_role(pg_catalog.to_regrole('operator'), 'USAGE')
         AND NOT pg_catalog.pg_has_role(relowner, 'USAGE'))
       """;
@@ -107,6 +102,17 @@ final class CatalogView {
     return "information_schema".equals(name.schema())
         || findTableColumn(name) != null
         || (CatalogTables.isInPgCatalog(name) && OTHER_VIEWS.contains(name.name()));
+  }
+
+  /** Throws 0A000 if the system view {@code name} would omit sharded tables or their partitions. */
+  static void checkSupported(QualifiedName name) {
+    if ("information_schema".equals(name.schema())
+        && !listsPartitions(name)
+        && !SUPPORTED_INFORMATION_SCHEMA_VIEW.matcher(name.name()).matches()) {
+      throw SqlException.createUnsupported(
+          "view " + name + " cannot describe sharded tables",
+          "Use information_schema.columns, or pg_constraint with pg_get_constraintdef(oid).");
+    }
   }
 
   static boolean listsPartitions(QualifiedName name) {
@@ -208,11 +214,7 @@ pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(%s))::text,
   'owner":"lockstep_routine"', 'owner":"operator"')
 """
                     .formatted(row)),
-            switch (relationName) {
-              case "constraint_column_usage" -> CONSTRAINT_COLUMNS;
-              case "check_constraints" -> CHECK_CONSTRAINTS;
-              default -> viewName;
-            },
+            relationName.equals("constraint_column_usage") ? CONSTRAINT_COLUMNS : viewName,
             renderVisibilityFilter()
                 + (names.isEmpty() ? "" : " AND " + tableColumn + " IN (" + nameList + ")"));
   }

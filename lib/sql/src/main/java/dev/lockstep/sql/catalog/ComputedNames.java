@@ -106,29 +106,21 @@ final class ComputedNames {
   static TokenRange rewritePrintedNames(
       TokenRange tokens, Catalog catalog, int localShardId, UnaryOperator<String> parameterAdder) {
     SqlEditor editor = new SqlEditor(tokens);
-    // Equal calls must remain equal for GROUP BY and DISTINCT, so they share a parameter.
-    Map<String, String> arraysByPrefix = new HashMap<>();
     List<RelationLookups.Lookup> lookups =
         RelationLookups.findLookups(tokens).stream()
             .filter(lookup -> !lookup.acceptsVirtualOid() && lookup.dependsOnRows())
             .toList();
-    boolean mayGroupByCall =
-        tokens.containsIndex(index -> tokens.matchesWords(index, "group", "by"))
-            && !lookups.stream().allMatch(RelationLookups.Lookup::readsComment);
+    if (lookups.isEmpty()) {
+      return tokens;
+    }
+    // Equal calls must remain equal for GROUP BY and DISTINCT, so they share a parameter.
+    String nameArray =
+        parameterAdder.apply(
+            formatNameArray(
+                catalog,
+                localShardId,
+                partition -> REFUSED_NAME_PREFIX + Sql.quoteIdentifier(partition.name())));
     for (RelationLookups.Lookup lookup : lookups) {
-      // A gateway refuses COMMENT on a partition, so a name that the shard lacks gives the right
-      // NULL.
-      String prefix =
-          lookup.readsComment() && !mayGroupByCall ? "pg_catalog." : REFUSED_NAME_PREFIX;
-      String nameArray =
-          arraysByPrefix.computeIfAbsent(
-              prefix,
-              _ ->
-                  parameterAdder.apply(
-                      formatNameArray(
-                          catalog,
-                          localShardId,
-                          partition -> prefix + Sql.quoteIdentifier(partition.name()))));
       TokenRange name = lookup.name();
       String text = "(" + name + ")::pg_catalog.text";
       editor.replaceTokens(

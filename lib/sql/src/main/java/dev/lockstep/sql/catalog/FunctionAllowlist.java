@@ -13,7 +13,8 @@ final class FunctionAllowlist {
   private static final Set<String> REWRITTEN_NAMES =
       Words.parseSet(
           """
-          col_description pg_get_constraintdef pg_get_expr pg_get_indexdef pg_table_is_visible to_regclass
+          col_description pg_get_constraintdef pg_get_expr pg_get_indexdef pg_partition_root
+          pg_table_is_visible to_regclass
           """);
 
   /** These take no relation, or have the same result for a leaf partition as for an unknown OID. */

@@ -27,9 +27,8 @@ final class RelationLookups {
    *
    * @param acceptsVirtualOid false if the result may be printed, which is impossible for the
    *     virtual OID of another shard's partition
-   * @param readsComment whether the result is the object of obj_description or col_description
    */
-  record Lookup(TokenRange call, TokenRange name, boolean acceptsVirtualOid, boolean readsComment) {
+  record Lookup(TokenRange call, TokenRange name, boolean acceptsVirtualOid) {
     boolean dependsOnRows() {
       Node expression = Parser.parseExpression(name);
       return expression.containsKind(NodeKind.COLUMN) || expression.containsKind(NodeKind.SUBQUERY);
@@ -50,17 +49,14 @@ final class RelationLookups {
             tokens.get(end).isWord("is")
                 || tokens.get(end).isSymbol("=")
                 || (tokens.get(start - 1).isSymbol("=") && !tokens.get(end).isSymbol("::"));
-        boolean isSizeArgument =
-            tokens.get(start - 1).isSymbol("(")
-                && tokens.get(end).isSymbol(")")
-                && ComputedNames.NAME_FUNCTION.matcher(tokens.get(start - 2).value()).matches();
-        Lookup lookup =
-            new Lookup(
-                tokens.slice(start, end),
-                name,
-                isCompared || isSizeArgument,
-                tokens.get(start - 1).isSymbol("(")
-                    && tokens.get(start - 2).value().matches("(obj|col)_description"));
+        String function = tokens.get(start - 1).isSymbol("(") ? tokens.get(start - 2).value() : "";
+        boolean isRemoteArgument =
+            !tokens.get(end).isSymbol("::")
+                && (ComputedNames.NAME_FUNCTION.matcher(function).matches()
+                    || (function.matches("(obj|col)_description")
+                        && !tokens.containsIndex(
+                            other -> tokens.matchesWords(other, "group", "by"))));
+        Lookup lookup = new Lookup(tokens.slice(start, end), name, isCompared || isRemoteArgument);
         if (name.splitAtCommas().size() == 1
             && (name.size() > 1 || name.get(0).isIdentifier())
             && (isCompared

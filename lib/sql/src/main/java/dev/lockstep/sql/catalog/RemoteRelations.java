@@ -28,8 +28,11 @@ record RemoteRelations(Catalog catalog) {
   /** The offset 0 is the partition, followed by its indexes in name order and its TOAST table. */
   static final int OIDS_PER_PARTITION = 256;
 
-  /** The offsets from this one on identify the constraints that are not inherited. */
+  /** The offsets from this one on identify its constraints in name order. */
   private static final int FIRST_CONSTRAINT_OFFSET = 128;
+
+  private static final int MAX_CONSTRAINT_COUNT = OIDS_PER_PARTITION - FIRST_CONSTRAINT_OFFSET;
+  private static final String EXCESS_CONSTRAINT_KEY = "lockstep_excess_constraint";
 
   private record Entry(Table table, Partition partition) {
     long getVirtualOid() {
@@ -76,9 +79,8 @@ record RemoteRelations(Catalog catalog) {
                                 offset - FIRST_CONSTRAINT_OFFSET + 1)));
   }
 
-  /** An inherited constraint has the OID of its parent instead, for which all functions work. */
   private static String renderConstraintArray(String partitionOid) {
-    return "ARRAY(SELECT x.oid FROM pg_catalog.pg_constraint x WHERE x.conrelid = %s AND x.coninhcount = 0 ORDER BY x.conname)"
+    return "ARRAY(SELECT x.oid FROM pg_catalog.pg_constraint x WHERE x.conrelid = %s AND x.conname !~ '^lockstep_' ORDER BY x.conname)"
         .formatted(partitionOid);
   }
 
@@ -166,6 +168,12 @@ record RemoteRelations(Catalog catalog) {
                 renderDetailQuery(rows, properties)
                     + (includesToast ? "" : " WHERE c.relkind <> 't'"),
             context);
+    if (members.stream().anyMatch(member -> member.contains(EXCESS_CONSTRAINT_KEY))) {
+      throw SqlException.createUnsupported(
+          "pg_constraint cannot list a partition of another shard that has over %d constraints"
+              .formatted(MAX_CONSTRAINT_COUNT),
+          "Select one relation by relname or by a regclass constant.");
+    }
     return "{" + String.join(",", members) + "}";
   }
 
@@ -252,21 +260,29 @@ record RemoteRelations(Catalog catalog) {
                 : "")
             + (columns.readsWholeRow("pg_class") ? ", 'bound', c.relpartbound::text" : "")
             + renderStoredColumns(scope, columns);
-    return !scope.containsIdentifier("pg_constraint")
-        ? functions
-        : functions
-            + """
-            , 'constraints', (SELECT jsonb_object_agg(
-              COALESCE(virtual_oid + %d - 1 + array_position(%s, k.oid), k.oid::int8),
-              to_jsonb(k) - 'conbin' || jsonb_build_object(
-                'conrelid', virtual_oid, 'conindid', COALESCE(virtual_oid - 1 + array_position(member_oids, conindid), 0))
-              || CASE coninhcount WHEN 0 THEN jsonb_build_object('comment', obj_description(k.oid, 'pg_constraint'),
-                'pretty false', pg_get_constraintdef(k.oid), 'pretty true', pg_get_constraintdef(k.oid, true))
-              ELSE jsonb_build_object('parent_name',
-                COALESCE((SELECT conname FROM pg_constraint WHERE oid = k.conparentid), conname)) END)
-              FROM pg_catalog.pg_constraint k WHERE conrelid = c.oid AND (coninhcount > 0 OR conname !~ '^lockstep_'))
-            """
-                .formatted(FIRST_CONSTRAINT_OFFSET, renderConstraintArray("real_oid"));
+    if (!scope.containsIdentifier("pg_constraint")) {
+      return functions;
+    }
+    return functions
+        + """
+        , 'constraints', (SELECT jsonb_object_agg(
+          CASE WHEN number <= %1$d THEN (virtual_oid + %2$d - 1 + number)::text ELSE '%3$s' END,
+          to_jsonb(k) - 'conbin' || jsonb_build_object(
+            'conrelid', virtual_oid, 'conindid', COALESCE(virtual_oid - 1 + array_position(member_oids, conindid), 0),
+            'parent_name', CASE WHEN coninhcount > 0
+              THEN COALESCE((SELECT conname FROM pg_constraint WHERE oid = k.conparentid), conname) END,
+            'comment', obj_description(k.oid, 'pg_constraint')%4$s))
+          FROM unnest(%5$s) WITH ORDINALITY AS numbered (oid, number) JOIN pg_catalog.pg_constraint k USING (oid))
+        """
+            .formatted(
+                MAX_CONSTRAINT_COUNT,
+                FIRST_CONSTRAINT_OFFSET,
+                EXCESS_CONSTRAINT_KEY,
+                scope.containsIdentifier("pg_get_constraintdef")
+                    ? ", 'pretty false', pg_get_constraintdef(k.oid), 'pretty true',"
+                          + " pg_get_constraintdef(k.oid, true)"
+                    : "",
+                renderConstraintArray("c.oid"));
   }
 
   /** OIDs differ between shards, so roles, access methods and tablespaces are passed by name. */

@@ -373,10 +373,7 @@ class AdoptedCatalogTest {
               + " WHERE obj_description(to_regclass(%s), 'pg_class') = 'archived'";
       assertThat(countRows(gateway, query.formatted("'events_80'"))).isOne();
       int rowCount = countRows(gateway, query.formatted("name"));
-      expectFailure(
-          "clients4-5: to_regclass of a column misses the comment of a partition outside shard 0",
-          AssertionError.class,
-          () -> assertThat(rowCount).isOne());
+      assertThat(rowCount).isOne();
     }
   }
 

@@ -192,14 +192,10 @@ class CatalogDifferentialTest {
   }
 
   @Test
-  void findsTheRootOfEachPartition() {
-    expectFailure(
-        "sql7-3: pg_partition_root is NULL for a partition of another shard",
-        AssertionError.class,
-        () ->
-            assertSameResult(
-                "SELECT relname, pg_partition_root(oid) IS NULL FROM pg_class WHERE relname ~"
-                    + " '^events_[0-9]$'"));
+  void findsTheRootOfEachPartition() throws Exception {
+    assertSameResult(
+        "SELECT relname, pg_partition_root(oid)::text FROM pg_class WHERE relname ~"
+            + " '^events_[0-9]$'");
   }
 
   @Test
@@ -226,34 +222,37 @@ class CatalogDifferentialTest {
 
   @Test
   void listsTheCheckConstraintsOfAShardedTable() throws Exception {
-    // PostgreSQL 18 repeats the row of check_constraints for each partition, and 15 does not.
     assertSameResult(
-        "SELECT DISTINCT table_name, constraint_name, check_clause FROM"
-            + " information_schema.table_constraints JOIN information_schema.check_constraints"
-            + " USING (constraint_schema, constraint_name) WHERE constraint_name ="
-            + " 'events_n_check'");
+        "SELECT conrelid::regclass::text, pg_get_constraintdef(oid) FROM pg_constraint WHERE"
+            + " conname = 'events_n_check'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "check_constraints",
+        "column_udt_usage",
+        "column_column_usage",
+        "column_domain_usage",
+        "constraint_table_usage"
+      })
+  void refusesAViewThatWouldOmitShardedTables(String view) throws Exception {
+    try (Connection gateway = FIXTURE.getGateway().openConnection(Map.of())) {
+      assertThatThrownBy(() -> Jdbc.execute(gateway, "TABLE information_schema." + view))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000")
+          .hasMessageContaining(view);
+    }
   }
 
   @Test
-  void listsTheNotNullConstraintsOfAShardedTable() {
-    expectFailure(
-        "clients7-4: check_constraints omits the NOT NULL constraints of a sharded table",
-        AssertionError.class,
-        () ->
-            assertSameResult(
-                "SELECT DISTINCT check_clause FROM information_schema.check_constraints WHERE"
-                    + " check_clause = 'day IS NOT NULL'"));
-  }
-
-  @Test
-  void givesEachConstraintItsOwnOid() {
-    expectFailure(
-        "clients7-5: an inherited constraint of another shard has the OID of its parent",
-        AssertionError.class,
-        () ->
-            assertSameResult(
-                "SELECT conname FROM pg_constraint WHERE oid = (SELECT oid FROM pg_constraint WHERE"
-                    + " conname = 'events_pkey')"));
+  void givesEachConstraintItsOwnOid() throws Exception {
+    assertSameResult(
+        "SELECT k.conname, pg_get_constraintdef(k.oid), p.conname FROM pg_constraint k JOIN"
+            + " pg_constraint p ON p.oid = k.conparentid");
+    assertSameResult("SELECT count(*) - count(DISTINCT oid) FROM pg_constraint");
+    assertSameResult(
+        "SELECT conname FROM pg_constraint WHERE oid = (SELECT oid FROM pg_constraint WHERE"
+            + " conname = 'events_pkey')");
   }
 
   @ParameterizedTest
