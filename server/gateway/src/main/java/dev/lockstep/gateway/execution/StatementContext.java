@@ -13,9 +13,7 @@ import dev.lockstep.gateway.session.DirectPartitions;
 import dev.lockstep.gateway.session.EvaluationQuery;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
-import dev.lockstep.sql.ObjectModification;
 import dev.lockstep.sql.Parameter;
-import dev.lockstep.sql.TokenRange;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.BoundStatement;
@@ -84,26 +82,8 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
-  public boolean hasModifiedSharedObjects() {
-    return session.getTransaction().getModifications().stream()
-        .map(ObjectModification::kind)
-        .anyMatch(
-            kind ->
-                kind == ObjectModification.Kind.DEFINITION
-                    || kind == ObjectModification.Kind.ALTERATION);
-  }
-
-  @Override
-  public boolean namesDefinedRoutine(TokenRange tokens) {
-    return session.getTransaction().getModifications().stream()
-        .filter(modification -> modification.kind() == ObjectModification.Kind.DEFINITION)
-        .map(ObjectModification::name)
-        .anyMatch(
-            name ->
-                tokens.containsIndex(
-                    index ->
-                        tokens.get(index).isIdentifier()
-                            && tokens.get(index).value().equals(name)));
+  public boolean hasSharedDdl() {
+    return session.getTransaction().hasSharedDdl();
   }
 
   @Override
@@ -220,9 +200,13 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   @Override
   public List<@Nullable String> evaluateOnShard(
       int shardId, String sql, List<Parameter> parameters) {
+    BoundStatement query = BoundStatement.ofSql(sql, parameters, Formats.TEXT);
+    if (hasSharedDdl() && hasBegun(shardId)) {
+      session.completeDeferredWrites();
+      return new EvaluationQuery(getSession(shardId, true), query).readValues();
+    }
     try (ShardSession shard = session.openShardSession(shardId)) {
-      return new EvaluationQuery(shard, BoundStatement.ofSql(sql, parameters, Formats.TEXT))
-          .readValues();
+      return new EvaluationQuery(shard, query).readValues();
     }
   }
 

@@ -59,12 +59,9 @@ final class MergeRead {
             .toList();
     volatility = read.queryVolatility();
     readsMergeShard = route.query().hasUnmanagedRelations() || volatility != Volatility.IMMUTABLE;
-    // A scratch transaction would call the committed definitions of the routines.
-    boolean mayCallModifiedRoutine =
-        (read.prepared().routineCalls().mayCallUserRoutine() && context.hasModifiedSharedObjects())
-            || context.namesDefinedRoutine(route.query().syntax().tokens());
+    // A scratch transaction would use the committed definitions of the types and routines.
     requiresClientSession =
-        (readsMergeShard || mayCallModifiedRoutine) && context.hasPrivateSnapshot(mergeShardId);
+        (readsMergeShard || context.hasSharedDdl()) && context.hasPrivateSnapshot(mergeShardId);
     collector =
         new FragmentCollector(
             read.createBinder(),
@@ -216,8 +213,8 @@ final class MergeRead {
   private MergeTables openMergeTables() {
     if (requiresClientSession && !readsMergeShard) {
       throw SqlException.createUnsupported(
-          "too many rows of other shards for a query with a user-defined routine or cast, in a"
-              + " transaction that has modified a routine or type",
+          "too many rows of other shards for a transaction with DDL on types, routines, extensions"
+              + " or roles",
           "Commit the DDL first, or add conditions to the query's WHERE clause.");
     } else if (requiresClientSession) {
       throw SqlException.createUnsupported(

@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.query;
 
-import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.route.RoutingContext;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Formats;
@@ -50,14 +49,8 @@ public interface QueryContext extends RoutingContext {
    */
   boolean hasPrivateSnapshot(int shardId);
 
-  /** Returns whether the client's transaction has defined a routine or altered a shared object. */
-  boolean hasModifiedSharedObjects();
-
-  /**
-   * Returns whether {@code tokens} contain the name of a routine that the client's transaction has
-   * defined.
-   */
-  boolean namesDefinedRoutine(TokenRange tokens);
+  /** Returns whether the client's transaction has run DDL on types, routines or extensions. */
+  boolean hasSharedDdl();
 
   /** Returns whether the client's transaction is open on a shard. */
   boolean hasBegun(int shardId);

@@ -59,10 +59,6 @@ record RoutineCalls(@Nullable String volatilityQuery, boolean usesSessionState) 
     };
   }
 
-  boolean mayCallUserRoutine() {
-    return volatilityQuery != null;
-  }
-
   /** The result is not cached, because no version changes when a routine is replaced. */
   Volatility queryVolatility(QueryContext context, int shardId) {
     if (volatilityQuery == null) {

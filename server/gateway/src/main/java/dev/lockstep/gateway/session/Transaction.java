@@ -335,6 +335,11 @@ public final class Transaction {
     retainsSharedDdl |= removeDeferrableDdl() != null;
   }
 
+  /** Returns whether DDL on shared objects has run, which no other session sees. */
+  public boolean hasSharedDdl() {
+    return retainsSharedDdl || deferrableDdl != null || !modifications.isEmpty();
+  }
+
   public boolean retainsSharedDdl() {
     return retainsSharedDdl;
   }

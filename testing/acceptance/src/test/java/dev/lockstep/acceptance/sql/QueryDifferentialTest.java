@@ -274,12 +274,7 @@ class QueryDifferentialTest {
           "CREATE FUNCTION total_duty(n bigint) RETURNS bigint IMMUTABLE RETURN compute_duty(n)",
           "BEGIN",
           definition + 100);
-      expectFailure(
-          "sql7-1: a merge calls the old body of a routine that it reaches only through (x).f",
-          AssertionError.class,
-          () ->
-              session.assertSameResult(
-                  "SELECT status, (count(*)).total_duty FROM duties GROUP BY status"));
+      session.assertSameResult("SELECT status, (count(*)).total_duty FROM duties GROUP BY status");
     }
   }
 
@@ -288,12 +283,8 @@ class QueryDifferentialTest {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       createTypedTable(session, "parcels");
       executeAll(session, "BEGIN", "CREATE DOMAIN parcel_count AS int");
-      expectFailure(
-          "sql7-4: a merge through temporary tables does not see a type of its transaction",
-          "42704",
-          () ->
-              session.assertSameResult(
-                  "SELECT status, count(*)::parcel_count FROM parcels GROUP BY status"));
+      session.assertSameResult(
+          "SELECT status, count(*)::parcel_count FROM parcels GROUP BY status");
     }
   }
 
@@ -375,22 +366,16 @@ class QueryDifferentialTest {
   }
 
   @Test
-  void evaluatesAVolatileOverloadOfItsOwnTransactionOnce() throws Exception {
+  void refusesAVolatileOverloadOfItsOwnTransactionInASubquery() throws Exception {
     try (Connection gateway = FIXTURE.getGateway().openConnection(Map.of())) {
       gateway.setAutoCommit(false);
       Jdbc.execute(gateway, "CREATE FUNCTION sqrt(uuid) RETURNS float8 VOLATILE RETURN random()");
-      List<Double> ratios =
-          Jdbc.queryList(
-              gateway,
-              "UPDATE events SET ratio = (SELECT sqrt(md5('')::uuid)) RETURNING ratio",
-              row -> row.getDouble(1));
-      gateway.rollback();
 
-      assertThat(ratios).isNotEmpty();
-      expectFailure(
-          "known-8: each shard evaluates a volatile overload that the transaction has created",
-          AssertionError.class,
-          () -> assertThat(ratios.stream().distinct()).hasSize(1));
+      assertThatThrownBy(
+              () -> Jdbc.execute(gateway, "UPDATE events SET ratio = (SELECT sqrt(md5('')::uuid))"))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000")
+          .hasMessageContaining("volatile overload");
+      gateway.rollback();
     }
   }
 
