@@ -1,10 +1,10 @@
 """The settings and advisory locks of routines in statements on a sharded table hold on one shard.
 
-Expected (WP7, SQ1): PostgreSQL's result, or 0A000. A trigger, a string or a comment causes no refusal (gateway4-1),
-and a plain write does not scan the routines (gateway4-2).
+Expected (WP7, SQ1): PostgreSQL's result, or 0A000. A trigger that takes no lock outside shard 0, a string or a comment
+causes no refusal (gateway4-1), and a plain write does not scan the routines (gateway4-2).
 Actual: the other shards do not see the setting, and two transactions hold one lock.
 
---indirect runs the cases in which a trigger or dynamic SQL assigns the setting or takes the lock,
+--indirect runs the cases in which a trigger or dynamic SQL assigns the setting or keeps a session-level lock,
 and those that remain of clients5-5 (a partition key, DEFAULT) and clients5-6 (the catalog query of a routine).
 """
 
@@ -42,6 +42,7 @@ def create_schema(connection):
         "CREATE FUNCTION scope_id(id int) RETURNS int LANGUAGE plpgsql SET search_path = pg_catalog"
         " AS $$BEGIN SET LOCAL search_path = public; RETURN id; END$$",
         "CREATE TABLE messages (id int)",
+        "CREATE FUNCTION run_sql(code text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE code; END'",
         "CREATE FUNCTION set_path(path text) RETURNS text RETURN set_config('search_path', path, true)",
         "CREATE FUNCTION lock_relation(regclass) RETURNS boolean RETURN pg_try_advisory_xact_lock(10)",
         "CREATE FUNCTION set_commented() RETURNS text LANGUAGE sql"
@@ -184,6 +185,16 @@ def lock_in_sharded_trigger(connection, url):
     return is_lock_free(url, 3), is_lock_free(url, 4)
 
 
+def lock_in_dynamic_sql(connection, url):
+    execute_all(connection, "BEGIN", "SELECT run_sql('SELECT pg_advisory_xact_lock(12)') FROM jobs WHERE day = 1")
+    return is_lock_free(url, 12)
+
+
+def lock_in_trigger_on_deletion(connection, url):
+    execute_all(connection, "BEGIN", "INSERT INTO tasks VALUES (1, 40)", "DELETE FROM tasks WHERE id = 40")
+    return is_lock_free(url, 40)
+
+
 def lock_in_sharded_copy(connection, url):
     execute_all(connection, "BEGIN")
     copy_row(connection, "claims", [1, 9])
@@ -220,11 +231,12 @@ def call_routines_without_effect(connection, _):
 @forbid_refusal
 def write_tables_with_triggers(connection, _):
     results = []
-    for table in ("runs", "claims", "tasks", "notes"):
+    for table in ("runs", "tasks", "notes"):
         execute_all(connection, f"INSERT INTO {table} VALUES (0, 10), (1, 11), (2, 12)")
         execute_all(connection, f"INSERT INTO {table} VALUES (1, 13)")
         copy_row(connection, table, [2, 14])
-        execute_all(connection, f"UPDATE {table} SET id = id + 10", f"DELETE FROM {table} WHERE id < 22")
+        execute_all(connection, f"UPDATE {table} SET id = id + 10")
+        execute_all(connection, f"DELETE FROM {table} WHERE id < 22 {'AND day = 0' if table == 'tasks' else ''}")
         results.append(execute_all(connection, f"SELECT * FROM {table} ORDER BY day, id"))
     return results
 
@@ -259,6 +271,10 @@ DIRECT_CASES = [
     lock_on_shard_of_partition,
     unlock_in_sharded_statement,
     lock_through_two_rows,
+    lock_in_sharded_trigger,
+    lock_in_sharded_copy,
+    lock_in_dynamic_sql,
+    lock_in_trigger_on_deletion,
     lock_in_autocommit_block,
     lock_in_committing_procedure,
     run_other_routines,
@@ -274,8 +290,6 @@ INDIRECT_CASES = [
     read_catalog_for_computed_name,
     read_settings_of_triggers,
     read_setting_of_copy,
-    lock_in_sharded_trigger,
-    lock_in_sharded_copy,
     lock_in_autocommit_trigger,
 ]
 

@@ -192,7 +192,7 @@ public final class ClientRoles {
         .collect(Collectors.toMap(login -> login, login -> groupLogin.withUser(login.getName())));
   }
 
-  private static Connection openTransaction(PostgresLogin superuser) throws SQLException {
+  static Connection openTransaction(PostgresLogin superuser) throws SQLException {
     return superuser
         .withConnectScript("SET synchronous_commit = local; SET lock_timeout = '2s'; BEGIN")
         .openConnection(Map.of("currentSchema", "pg_catalog"));

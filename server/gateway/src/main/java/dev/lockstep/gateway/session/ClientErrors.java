@@ -15,6 +15,7 @@ public final class ClientErrors {
   private static final Logger LOG = LoggerFactory.getLogger(ClientErrors.class);
   private static final Pattern LIVE_NAMESPACE = Pattern.compile("\\blockstep_t\\d+\\b");
   private static final Pattern UNCOMMITTED_NAME = Pattern.compile("\\blockstep_t\\d+_w\\d+_");
+  private static final Pattern ADVISORY_FUNCTION = Pattern.compile(" pg_(try_)?advisory_\\w+$");
 
   private ClientErrors() {}
 
@@ -46,6 +47,14 @@ public final class ClientErrors {
   public static PostgresException translateFailure(RuntimeException failure) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
+      case PostgresException error
+          when error.getSqlState().equals(SqlState.INSUFFICIENT_PRIVILEGE)
+              && ADVISORY_FUNCTION.matcher(message).find() ->
+          new PostgresException(
+                  "0A000", "an advisory lock outside shard 0 would not exclude other clients")
+              .withField(
+                  PostgresException.CONTEXT_FIELD, error.getField(PostgresException.CONTEXT_FIELD))
+              .withField(PostgresException.HINT_FIELD, "Take the lock in a separate statement.");
       case PostgresException error ->
           hideNamespace(
               hideNamespace(explainEarlyRule(error), PostgresException.MESSAGE_FIELD),

@@ -6,6 +6,7 @@ import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.postgres.table.AdvisoryLocks;
 import dev.lockstep.postgres.table.ClientRoles;
 import dev.lockstep.shard.primary.PrimaryContext;
 import java.io.IOException;
@@ -184,6 +185,7 @@ final class PrimaryRole extends ReplicaRole {
     return retryWhileRunning(
         () -> {
           ClientRoles.installRoles(server.getLogin(PostgresRole.ADMIN));
+          AdvisoryLocks.restrictLocks(server.getLogin(PostgresRole.ADMIN), placement.shardId());
           migration.attemptRepairs();
           return environment.lifecycle().start(context);
         });
