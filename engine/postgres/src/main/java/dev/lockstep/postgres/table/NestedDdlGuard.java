@@ -8,16 +8,23 @@ import dev.lockstep.sql.SharedDefinitions;
  * whose effect it compares between the shards.
  */
 final class NestedDdlGuard {
-  static final String IS_MISSING = "to_regproc('lockstep_isolation.refuse_nested_ddl') IS NULL";
+  /** Also true for the function of release 0.2.0. */
+  static final String IS_MISSING =
+      "NOT EXISTS (SELECT FROM pg_proc WHERE oid ="
+          + " to_regproc('lockstep_isolation.refuse_nested_ddl') AND prosrc ~ 'current_query')";
 
   /**
    * The call stack of a top-level statement has one line, for this function. A comparison covers
    * neither privileges nor sharded tables. An aggregate or operator can exist on one shard unless
-   * the others would resolve its name to another one. The trigger's name orders it first.
+   * the others would resolve its name to another one. Only DO and CALL can create an operator,
+   * because the agent counts no other statement's routines as DDL. The trigger's name orders it
+   * first.
    */
   static final String INSTALL_SCRIPT =
       """
-      CREATE FUNCTION lockstep_isolation.refuse_nested_ddl() RETURNS event_trigger
+      DROP EVENT TRIGGER IF EXISTS lockstep_abort_nested_ddl;
+      DROP EVENT TRIGGER IF EXISTS lockstep_abort_nested_drop;
+      CREATE OR REPLACE FUNCTION lockstep_isolation.refuse_nested_ddl() RETURNS event_trigger
       LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
       DECLARE
         call_stack text;
@@ -42,7 +49,7 @@ final class NestedDdlGuard {
           WHERE NOT in_extension AND schema_name IS DISTINCT FROM 'pg_temp' AND CASE
             WHEN tg_tag IN ('COMMENT', 'SECURITY LABEL') THEN false
             WHEN objid IS NULL THEN lower(object_type) ~ '^(function|procedure|routine|type|domain)s?$'
-            WHEN object_type = 'operator' THEN EXISTS (
+            WHEN object_type = 'operator' THEN current_query() !~* '^(\\s|--[^\\n]*\\n|/\\*([^*]|\\*+[^*/])*\\*+/)*(do|call)\\M' OR EXISTS (
               SELECT FROM pg_operator a JOIN pg_operator b USING (oprname) WHERE a.oid = objid AND b.oid <> objid)
             WHEN object_type = 'aggregate' THEN EXISTS (
               SELECT FROM pg_proc a JOIN pg_proc b USING (proname) WHERE a.oid = objid AND b.oid <> objid)
@@ -53,7 +60,8 @@ final class NestedDdlGuard {
         IF description IS NOT NULL THEN
           RAISE feature_not_supported USING
             MESSAGE = format('%s in a routine or DO block would affect one shard only: %s', tg_tag, description),
-            HINT = 'Send the DDL as a statement of its own.';
+            HINT = CASE WHEN tg_tag ~ 'OPERATOR' THEN 'Use a DO block, and a name that no other operator has.'
+              ELSE 'Send the DDL as a statement of its own.' END;
         END IF;
       END $$;
       CREATE EVENT TRIGGER lockstep_abort_nested_ddl ON ddl_command_end

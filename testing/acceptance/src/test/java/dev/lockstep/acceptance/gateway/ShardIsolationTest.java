@@ -115,6 +115,19 @@ class ShardIsolationTest {
   }
 
   @Test
+  void refusesAnOperatorThatAFunctionCreates() throws Exception {
+    Jdbc.execute(
+        connection,
+        "CREATE FUNCTION create_operator() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE OPERATOR"
+            + " #% (RIGHTARG = int, FUNCTION = int4abs); END'");
+
+    assertSqlState("0A000", () -> Jdbc.execute(connection, "SELECT create_operator()"));
+
+    Jdbc.execute(connection, "/* migration */ DO 'BEGIN PERFORM create_operator(); END'");
+    assertThat(queryText(connection, "SELECT #% 3")).isEqualTo("3");
+  }
+
+  @Test
   void routineInASuspendedPortalCannotResolveAShardedTable() throws SQLException {
     connection.setAutoCommit(false);
     try (var statement = connection.createStatement()) {
