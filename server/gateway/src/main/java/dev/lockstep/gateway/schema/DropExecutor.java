@@ -60,8 +60,11 @@ public final class DropExecutor {
     approvedTargets = precedesCommand ? targets : List.of();
   }
 
-  /** Drops all named relations with one command, which has the id {@code requestId}. */
-  void dropRelations(String requestId) {
+  /**
+   * Drops all named relations with one command, which has the id {@code requestId}. Returns the
+   * wait for their shards.
+   */
+  Runnable dropRelations(String requestId) {
     CatalogEditor editor = new CatalogEditor(session, requestId);
     DropWait wait = new DropWait(session);
     List<DropTarget> targets = resolveTargets(drop.ifExists());
@@ -89,7 +92,8 @@ public final class DropExecutor {
       }
       wait.awaitRetry("the vote of a change of its table");
     }
-    awaitCompletion(editor, targets);
+    List<DropTarget> droppedTargets = targets;
+    return () -> awaitCompletion(editor, droppedTargets);
   }
 
   /** Resolves the names for an edit that another command applies. */

@@ -28,6 +28,9 @@ final class MigrationExecutor {
   private final Session session;
   private final List<PreparedStep> steps;
 
+  /** Waits for the shards of the last step, if that is one DROP TABLE. */
+  private Runnable dropCompletion = () -> {};
+
   /**
    * A step with the objects that vote on it and apply it.
    *
@@ -157,6 +160,7 @@ final class MigrationExecutor {
 
   /** This follows the commit of the writes, which a failure of the wait must not roll back. */
   private void awaitEdits() {
+    runWithSettings(session, steps.getLast().settings(), 1, dropCompletion);
     steps.stream()
         .map(PreparedStep::edit)
         .filter(Objects::nonNull)
@@ -234,7 +238,14 @@ final class MigrationExecutor {
       case Statement.CreatePartition _ ->
           editor.createPartitions(
               statements.stream().map(Statement.CreatePartition.class::cast).toList());
-      case Statement.DropTable _ -> requireNonNull(prepared.drop()).dropRelations(commandId);
+      case Statement.DropTable _ -> {
+        Runnable completion = requireNonNull(prepared.drop()).dropRelations(commandId);
+        if (prepared.equals(steps.getLast())) {
+          dropCompletion = completion;
+        } else {
+          completion.run();
+        }
+      }
       case Statement.Utility utility when SharedObjectExecutor.isShared(utility) ->
           new SharedObjectExecutor(session).commitStatements(prepared.step().statements());
       default ->
