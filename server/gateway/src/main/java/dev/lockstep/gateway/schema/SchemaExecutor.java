@@ -1,7 +1,12 @@
 package dev.lockstep.gateway.schema;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.gateway.session.CommandTags;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.Lexer;
@@ -15,6 +20,7 @@ import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.route.Router;
+import dev.lockstep.wire.link.ShardSession;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +35,9 @@ import java.util.stream.Stream;
  * ROLLBACK discards it. {@link MigrationPlanner} decides which statements take effect together.
  */
 public record SchemaExecutor(Session session) {
+  /** PostgreSQL truncates the partition's name within a generated index name at this length. */
+  private static final int MIN_TRUNCATED_NAME_BYTES = 57;
+
   /** Returns the command tag, or empty if the statement concerns no managed relation. */
   public Optional<String> enqueueIfManaged(Statement statement) {
     Transaction transaction = session.getTransaction();
@@ -62,6 +71,10 @@ public record SchemaExecutor(Session session) {
         throw SqlException.createUnsupported(
             "ALTER TABLE cannot alter \"%s\", an index of a sharded table".formatted(alter.table()),
             "Use ALTER INDEX.");
+      } else if (statement instanceof Statement.AlterIndex alter) {
+        checkNoPartitionIndex(alter.index());
+      } else if (statement instanceof Statement.DropIndex drop) {
+        drop.indexes().forEach(this::checkNoPartitionIndex);
       }
       return Optional.empty();
     }
@@ -82,6 +95,44 @@ public record SchemaExecutor(Session session) {
     new SharedObjectExecutor(session).deferDependencies(statement);
     transaction.addSchemaStatement(statement);
     return Optional.of(commandTag);
+  }
+
+  /** Throws 0A000 for the index of a partition outside shard 0, which shard 0 reports as absent. */
+  private void checkNoPartitionIndex(QualifiedName index) {
+    String name = index.name();
+    boolean mayBeTruncated = name.getBytes(UTF_8).length >= MIN_TRUNCATED_NAME_BYTES;
+    for (Table table : getRouter().getCatalog().tables()) {
+      List<Integer> shardIds =
+          table.partitions().stream()
+              .filter(
+                  leaf -> table.isAdopted() || mayBeTruncated || name.startsWith(leaf.name() + "_"))
+              .map(Partition::shardId)
+              .filter(shardId -> shardId != Session.HOME_SHARD_ID && index.isInSchemaOf(table))
+              .distinct()
+              .toList();
+      if (shardIds.isEmpty()
+          || !new CatalogEditor(session).findUnshardedNames(List.of(name)).isEmpty()) {
+        continue;
+      }
+      String query =
+          """
+          SELECT FROM pg_catalog.pg_index JOIN pg_catalog.pg_class c ON c.oid = indexrelid
+            JOIN pg_catalog.pg_inherits ON inhrelid = indrelid
+          WHERE relname = %s AND inhparent = pg_catalog.to_regclass(%s)
+          """
+              .formatted(
+                  Sql.quoteLiteral(name),
+                  Sql.quoteLiteral(Sql.qualifyName(table.getNamespace(), table.name())));
+      for (int shardId : shardIds) {
+        try (ShardSession shard = session.openShardSession(shardId)) {
+          if (CommandTags.parseRowCount(shard.executeSql(query).awaitCompletion()) > 0) {
+            throw SqlException.createUnsupported(
+                "index \"%s\" belongs to a partition on shard %d".formatted(name, shardId),
+                "Name the index of table \"%s\".".formatted(table.name()));
+          }
+        }
+      }
+    }
   }
 
   private static String getCommandTag(Statement statement) {

@@ -1087,23 +1087,23 @@ class SchemaStatementTest {
   }
 
   @Test
-  void renamesOrRefusesAnExistingIndexOfAPartition() throws Exception {
+  void refusesDdlOnAnExistingIndexOfAPartition() throws Exception {
     try (Connection connection = GATEWAY.createTable("skipped")) {
-      String query = "SELECT count(*) FROM pg_indexes WHERE indexname = 'skipped_1_pkey'";
-      assertThat(queryText(connection, query)).isEqualTo("1");
-      expectFailure(
-          "clients5-12: IF EXISTS skips the index of a partition outside shard 0",
-          AssertionError.class,
-          () -> {
-            try {
-              Jdbc.execute(
-                  connection, "ALTER INDEX IF EXISTS skipped_1_pkey RENAME TO skipped_key");
-            } catch (SQLException refusal) {
-              assertThat(refusal.getSQLState()).isEqualTo("0A000");
-              return;
-            }
-            assertThat(queryText(connection, query)).isEqualTo("0");
-          });
+      for (String sql :
+          List.of(
+              "ALTER INDEX IF EXISTS skipped_1_pkey RENAME TO skipped_key",
+              "DROP INDEX IF EXISTS skipped_absent, skipped_1_pkey",
+              "DROP INDEX skipped_1_pkey")) {
+        assertThatThrownBy(() -> Jdbc.execute(connection, sql))
+            .hasFieldOrPropertyWithValue("SQLState", "0A000")
+            .hasMessageContaining("belongs to a partition");
+      }
+      Jdbc.execute(connection, "DROP INDEX IF EXISTS skipped_1_absent_idx");
+
+      assertThat(
+              queryText(
+                  connection, "SELECT count(*) FROM pg_indexes WHERE indexname = 'skipped_1_pkey'"))
+          .isEqualTo("1");
     }
   }
 
