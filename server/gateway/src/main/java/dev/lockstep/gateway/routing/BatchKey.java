@@ -10,12 +10,14 @@ import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.query.QueryBlock;
 import dev.lockstep.sql.query.TransactionReads;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.RowHint;
 import java.math.BigInteger;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,30 +30,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * Identifies the existing row of a write that can share a transaction with other clients' writes.
  * Only a write of bounded cost qualifies: an INSERT of a VALUES list, or an UPDATE, DELETE or
- * upsert of one row by a unique key. Two hashes for one row cost a lock wait, and let two writes
- * return the same time for it. A point read can share a transaction with other reads; its key has
- * no operands.
+ * upsert of one row by a unique key. Two hashes for one row cost a lock wait. A point read can
+ * share a transaction with other reads; its key has no operands.
  *
  * @param operands the constants and placeholders that give the key's values
  * @param keyIndex see {@link RowHint}
+ * @param canonicalKey null if another write of the row can have another hash
  * @param kind applies unless a parameter is the timestamp input "now"
  * @param comparedParameters see {@link SharedTransactionValues#findComparedParameters}
  */
 public record BatchKey(
-    List<Token> operands, int keyIndex, RowHint.Kind kind, List<Integer> comparedParameters) {
-  private record UniqueKey(int keyIndex, List<Token> operands) {
-    static final UniqueKey UNKNOWN = new UniqueKey(RowHint.UNKNOWN_KEY_INDEX, List.of());
+    List<Token> operands,
+    int keyIndex,
+    @Nullable CanonicalKey canonicalKey,
+    RowHint.Kind kind,
+    List<Integer> comparedParameters) {
+  private record UniqueKey(int keyIndex, List<String> columns, Map<String, Node> values) {
+    static final UniqueKey UNKNOWN = new UniqueKey(RowHint.UNKNOWN_KEY_INDEX, List.of(), Map.of());
   }
 
   /** The OIDs of name, text, character and varchar, whose binary form is their text. */
-  private static final Set<Integer> TEXT_TYPE_OIDS = Set.of(19, 25, 1042, 1043);
+  static final Set<Integer> TEXT_TYPE_OIDS = Set.of(19, 25, 1042, 1043);
 
   private static final Set<Token.Kind> OPERAND_KINDS =
       Set.of(Token.Kind.PARAMETER, Token.Kind.NUMBER, Token.Kind.STRING);
   private static final int HASH_MULTIPLIER = 0x9e3779b1;
   private static final int UUID_BYTES = 16;
   private static final BatchKey POINT_READ =
-      new BatchKey(List.of(), 0, RowHint.Kind.RETURNS_NOTHING, List.of());
+      new BatchKey(List.of(), 0, null, RowHint.Kind.RETURNS_NOTHING, List.of());
 
   /** A batch's generic plan locks all partitions of the shard; more cost as much as planning. */
   private static final int MAX_READ_PARTITIONS = 128;
@@ -95,7 +101,14 @@ public record BatchKey(
               && (table.schema().hasTriggers() || sharedValues.readsStartTime());
       kind = storesTime ? RowHint.Kind.RETURNS_STORED_TIME : RowHint.Kind.RETURNS_ROWS;
     }
-    return new BatchKey(key.operands(), key.keyIndex(), kind, comparedParameters);
+    boolean assignsKey =
+        !Collections.disjoint(key.columns(), new QueryBlock(write).findAssignedValues().keySet());
+    return new BatchKey(
+        collectOperands(key),
+        key.keyIndex(),
+        assignsKey ? null : CanonicalKey.analyzeKey(key.columns(), key.values(), table.schema()),
+        kind,
+        comparedParameters);
   }
 
   /** Returns null unless {@code read} selects one row by a unique key, and names no function. */
@@ -191,16 +204,22 @@ public record BatchKey(
             columns ->
                 keys.indexOf(columns) < RowHint.UNKNOWN_KEY_INDEX
                     ? new UniqueKey(
-                        keys.indexOf(columns), collectOperands(columns, table.keyColumn(), values))
+                        keys.indexOf(columns),
+                        selectHashedColumns(columns, table.keyColumn()),
+                        values)
                     : UniqueKey.UNKNOWN);
   }
 
   /** Omits the partition key if it can, because a date has many representations. */
-  private static List<Token> collectOperands(
-      List<String> columns, String partitionKey, Map<String, Node> values) {
+  private static List<String> selectHashedColumns(List<String> columns, String partitionKey) {
     return columns.stream()
         .filter(column -> columns.size() == 1 || !column.equals(partitionKey))
-        .flatMap(column -> requireNonNull(values.get(column)).getTokens().asList().stream())
+        .toList();
+  }
+
+  private static List<Token> collectOperands(UniqueKey key) {
+    return key.columns().stream()
+        .flatMap(column -> requireNonNull(key.values().get(column)).getTokens().asList().stream())
         .filter(token -> OPERAND_KINDS.contains(token.kind()))
         .toList();
   }
@@ -213,8 +232,13 @@ public record BatchKey(
     boolean bindsTime =
         kind == RowHint.Kind.RETURNS_ROWS
             && parameters.stream().anyMatch(TransactionReads::mayReadClock);
-    return new RowHint(
-        computeHash(parameters), keyIndex, bindsTime ? RowHint.Kind.RETURNS_STORED_TIME : kind);
+    if (!bindsTime && kind != RowHint.Kind.RETURNS_STORED_TIME) {
+      return new RowHint(computeHash(parameters), keyIndex, kind);
+    }
+    // A write with an unknown key shares its batch with no other write that returns a stored time.
+    return canonicalKey != null && canonicalKey.acceptsParameters(parameters)
+        ? new RowHint(computeHash(parameters), keyIndex, RowHint.Kind.RETURNS_STORED_TIME)
+        : new RowHint(0, RowHint.UNKNOWN_KEY_INDEX, RowHint.Kind.RETURNS_STORED_TIME);
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.RowHint;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,47 @@ class BatchKeyTest {
             BatchKey.analyzeWrite(ParsedQuery.parseQuery(sql).tree(), access, List.of(table))
                 != null)
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          true  | bigint  | n = 1  | 1
+          true  | bigint  | n = 1  | -1
+          true  | bigint  | n = 1  | ('1'::int8)
+          true  | bigint  | n = 1  | $1
+          true  | text    | n = 1  | '1.0'
+          false | bigint  | n = 1  | 1.0
+          false | bigint  | n = 1  | $2
+          false | bigint  | n = 1  | 3 - 2
+          false | bigint  | id = 2 | 1
+          false | numeric | n = 1  | 1
+          false | text    | n = 1  | chr(49)
+          """)
+  void returnsAStoredTimeForAKnownRowOnlyIfItsKeyIsCanonical(
+      boolean expected, String keyType, String assignment, String key) {
+    var columns = List.of(new TableSchema.Column("id", keyType, true, null, false));
+    Table table =
+        new Table(
+            1,
+            TABLE.definition(),
+            1,
+            new TableSchema(columns, TABLE.schema().indexes()),
+            List.of(),
+            List.of());
+    String sql =
+        "UPDATE t SET at = now(), %s WHERE day = '2027-01-01' AND id = %s RETURNING at"
+            .formatted(assignment, key);
+
+    RowHint hint =
+        BatchKey.analyzeWrite(ParsedQuery.parseQuery(sql).tree(), Access.WRITE, List.of(table))
+            .describeRow(List.of(Parameter.ofText("1"), Parameter.ofText("0x1")));
+
+    assertThat(hint.kind()).isEqualTo(RowHint.Kind.RETURNS_STORED_TIME);
+    assertThat(hint.keyIndex() != RowHint.UNKNOWN_KEY_INDEX).isEqualTo(expected);
   }
 
   @Test
