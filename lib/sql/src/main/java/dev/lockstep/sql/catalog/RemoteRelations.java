@@ -280,7 +280,7 @@ record RemoteRelations(Catalog catalog) {
                 EXCESS_CONSTRAINT_KEY,
                 scope.containsIdentifier("pg_get_constraintdef")
                     ? ", 'pretty false', pg_get_constraintdef(k.oid), 'pretty true',"
-                          + " pg_get_constraintdef(k.oid, true)"
+                        + " pg_get_constraintdef(k.oid, true)"
                     : "",
                 renderConstraintArray("c.oid"));
   }

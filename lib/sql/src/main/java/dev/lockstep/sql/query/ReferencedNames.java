@@ -23,7 +23,9 @@ public record ReferencedNames(Set<Name> names, boolean mayWrite) {
     ROUTINE,
     /** The name in {@code row.name}, which is a column or a routine that accepts the row. */
     FIELD,
-    OPERATOR
+    OPERATOR,
+    /** The sequence of a routine's setval, or its table; empty unless a constant names it. */
+    SET_SEQUENCE
   }
 
   /** One name, without its schema. */
@@ -53,7 +55,34 @@ public record ReferencedNames(Set<Name> names, boolean mayWrite) {
 
   /** Returns these names and those of a routine body in SQL or PL/pgSQL. */
   public ReferencedNames addRoutineBody(TokenRange body) {
-    return addTokens(body, List.of(Kind.TYPE, Kind.NESTED_RELATION));
+    Set<Name> union = new HashSet<>(names);
+    for (int index = 0; index < body.size(); index++) {
+      if (body.get(index).value().equals("setval") && Expressions.isCall(body, index)) {
+        union.add(new Name(Kind.SET_SEQUENCE, findSequenceName(body.getGroupContent(index + 1))));
+      }
+    }
+    return new ReferencedNames(union, mayWrite)
+        .addTokens(body, List.of(Kind.TYPE, Kind.NESTED_RELATION));
+  }
+
+  private static String findSequenceName(TokenRange arguments) {
+    if (arguments.isEmpty()) {
+      return "";
+    }
+    TokenRange name = arguments.splitAtCommas().getFirst();
+    if (name.get(name.size() - 2).isSymbol("::")) {
+      name = name.slice(0, name.size() - 2).stripParentheses();
+    }
+    int callIndex = name.get(1).isSymbol(".") ? 2 : 0;
+    if (name.get(callIndex).isWord("pg_get_serial_sequence")
+        && name.skipGroup(callIndex + 1) == name.size()) {
+      return findSequenceName(name.getGroupContent(callIndex + 1));
+    } else if (name.size() != 1 || name.get(0).kind() != Token.Kind.STRING) {
+      return "";
+    }
+    TokenRange parts = TokenRange.tokenize(name.get(0).value());
+    Token last = parts.get(parts.size() - 1);
+    return last.isIdentifier() ? last.value() : "";
   }
 
   public List<String> getNames(Kind kind) {

@@ -81,15 +81,9 @@ record HomeShardStatement(Session session, BoundStatement statement, int rowLimi
             && tokens.findTopLevel(index -> tokens.get(index).isWord("as")) < tokens.size());
   }
 
-  /**
-   * A single statement that runs in a block leaves only locks, which the follower finds, and the
-   * position of an adopted server's sequence.
-   */
+  /** A single statement that runs in a block leaves only locks, which the follower finds. */
   private void checkRoutineState(boolean commitsItself) {
-    if (isInvocation()
-        && (commitsItself
-            || !session.getTransaction().isSingleStatement()
-            || session.getServices().shards().hasExternalShards())) {
+    if (isInvocation() && (commitsItself || !session.getTransaction().isSingleStatement())) {
       new RoutineStateGuard(session)
           .checkInvocation(TokenRange.tokenize(statement.template().sql()), commitsItself);
     }

@@ -28,7 +28,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -60,13 +59,13 @@ final class RoutineEffects {
 
   /**
    * $1 and $2 are the schemas and names of calls. OFFSET 0 forces an index lookup for each.
-   * Deparsing a SQL-standard body locks its tables, so one that calls neither set_config nor setval
-   * is reduced to its calls.
+   * Deparsing a SQL-standard body locks its tables, so one that does not call set_config is reduced
+   * to its calls.
    */
   private static final String QUERY_BODIES =
       """
       SELECT CASE WHEN prosqlbody IS NULL THEN prosrc ELSE (
-          SELECT CASE WHEN bool_or(f.proname IN ('set_config', 'setval')) THEN pg_get_function_sqlbody(p.oid)
+          SELECT CASE WHEN bool_or(f.proname = 'set_config') THEN pg_get_function_sqlbody(p.oid)
             ELSE concat(string_agg(format('%s.%I()', f.pronamespace::regnamespace, f.proname), ' ')) END
           FROM regexp_matches(p.prosqlbody::text, ':funcid (\\d+) ', 'g') captures, LATERAL (
             SELECT proname, pronamespace FROM pg_catalog.pg_proc WHERE oid = captures[1]::oid OFFSET 0) f) END,
@@ -148,13 +147,8 @@ final class RoutineEffects {
     return effects;
   }
 
-  /**
-   * Returns the effects of {@code calls}, with one query on {@code shard} per nesting level.
-   *
-   * @param codeChecker receives the body of each routine
-   */
-  static Set<Effect> readEffects(
-      ShardSession shard, Set<Call> calls, Consumer<TokenRange> codeChecker) {
+  /** Returns the effects of {@code calls}, with one query on {@code shard} per nesting level. */
+  static Set<Effect> readEffects(ShardSession shard, Set<Call> calls) {
     Set<Effect> effects = EnumSet.noneOf(Effect.class);
     Set<Call> visitedCalls = new HashSet<>(calls);
     List<Call> pendingCalls = new ArrayList<>(calls);
@@ -163,7 +157,6 @@ final class RoutineEffects {
       pendingCalls.clear();
       for (Body body : bodies) {
         TokenRange code = tokenizeBody(body.source());
-        codeChecker.accept(code);
         effects.addAll(findOwnEffects(code, body.restoredSettings()));
         for (Call call : findCalls(code)) {
           if (visitedCalls.add(call)) {

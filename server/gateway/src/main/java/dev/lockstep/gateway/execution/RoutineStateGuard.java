@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a statement whose routines can leave a setting or an advisory lock that the {@link
- * RoutineStateFollower} could not make valid on all shards, or can set a sharded sequence on one
- * adopted server. Not thread-safe.
+ * RoutineStateFollower} could not make valid on all shards. Not thread-safe.
  */
 final class RoutineStateGuard {
   /** A local setting, so that it ends together with the setting whose name is unknown. */
@@ -101,7 +100,6 @@ final class RoutineStateGuard {
     Set<Effect> effects = EnumSet.noneOf(Effect.class);
     Set<Call> calls = new HashSet<>();
     for (TokenRange code : listCode(statement)) {
-      checkSetvalCalls(code);
       effects.addAll(RoutineEffects.findOwnEffects(code, List.of()));
       calls.addAll(RoutineEffects.findCalls(code));
     }
@@ -172,18 +170,10 @@ final class RoutineStateGuard {
         || (joinsShard && transaction.getIsolationLevel().startsWith("read "))) {
       participants.joinForQuery(List.of(shardId));
       return RoutineEffects.readEffects(
-          participants.getSession(shardId, !transaction.isSingleStatement()),
-          calls,
-          this::checkSetvalCalls);
+          participants.getSession(shardId, !transaction.isSingleStatement()), calls);
     }
     try (ShardSession shard = session.openShardSession(shardId)) {
-      return RoutineEffects.readEffects(shard, calls, this::checkSetvalCalls);
-    }
-  }
-
-  private void checkSetvalCalls(TokenRange code) {
-    if (session.getServices().shards().hasExternalShards()) {
-      SequenceExecutor.checkRoutineCode(session, code);
+      return RoutineEffects.readEffects(shard, calls);
     }
   }
 }

@@ -2,7 +2,6 @@ package dev.lockstep.gateway.execution;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
-import dev.lockstep.core.model.Catalog;
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Lexer;
@@ -78,32 +77,6 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
             "Make it the only output column, without an alias.");
       }
     }
-  }
-
-  /** Like {@link #checkNoShardedCall}, for the body of a routine or DO block. */
-  static void checkRoutineCode(Session session, TokenRange code) {
-    for (int index = findNextCall(code, 0); index >= 0; index = findNextCall(code, index)) {
-      TokenRange name = getSequenceArgument(code, index).stripParentheses();
-      if (!isUnshardedLiteral(session, name) && !isUnshardedSerial(session, name)) {
-        throw SqlException.createUnsupported(
-            "setval in a routine or DO block could modify a sharded sequence on one server only",
-            "Send SELECT setval(...) as a statement, or name an unsharded sequence by a constant.");
-      }
-    }
-  }
-
-  /** Returns whether {@code name} is pg_get_serial_sequence of a constant, unsharded table. */
-  private static boolean isUnshardedSerial(Session session, TokenRange name) {
-    int index = name.get(1).isSymbol(".") ? 2 : 0;
-    if (!name.get(index).isWord("pg_get_serial_sequence")
-        || name.get(index + 2).kind() != Token.Kind.STRING
-        || !name.get(index + (name.get(index + 3).isSymbol("::") ? 5 : 3)).isSymbol(",")) {
-      return false;
-    }
-    session.refreshCatalog();
-    Catalog catalog = session.getServices().statements().getRouter().getCatalog();
-    return Lexer.tokenize(name.get(index + 2).value()).stream()
-        .allMatch(token -> catalog.findTable(token.value()).isEmpty());
   }
 
   /**

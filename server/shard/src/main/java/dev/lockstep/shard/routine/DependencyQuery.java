@@ -30,13 +30,17 @@ final class DependencyQuery {
     OPAQUE_CODE,
     /** A routine in SQL or PL/pgSQL whose body is a string. */
     STRING_BODY,
+    /** A stored expression that calls setval. */
+    SETVAL_CALL,
+    /** A sharded table or its sequence, which a reached call of setval can name. */
+    SHARDED_SEQUENCE,
     /** A trigger, which could observe that writes share a statement or a transaction. */
     USER_TRIGGER,
     /** An unsharded relation, a routine or an operator that the statement itself can name. */
     NAMED_OBJECT
   }
 
-  /** One reachable object; {@code body} is meaningful if the kind is STRING_BODY. */
+  /** One reachable object; {@code body} is meaningful if the kind is STRING_BODY or SETVAL_CALL. */
   record Dependency(Kind kind, String description, String body) {}
 
   private static final Map<String, String> SETTINGS =
@@ -142,14 +146,22 @@ final class DependencyQuery {
         FROM reachable, LATERAL (SELECT lanname, prosrc FROM routine WHERE oid = objid AND prosqlbody IS NULL OFFSET 0) code
         WHERE classid = 'pg_proc'::regclass
         UNION ALL
-        SELECT 'OPAQUE_CODE', classid, objid, '' FROM reachable WHERE CASE classid
+        SELECT call.kind, classid, objid, CASE WHEN call.kind = 'OPAQUE_CODE' THEN ''
+            WHEN classid = 'pg_proc'::regclass THEN coalesce(pg_get_function_sqlbody(objid), 'setval()') ELSE 'setval()' END
+        FROM reachable, (SELECT 'OPAQUE_CODE', string_agg(oid::text, '|') FROM query_function
+          UNION ALL SELECT 'SETVAL_CALL', string_agg(oid::text, '|') FROM pg_proc WHERE proname = 'setval') call(kind, oids)
+        WHERE CASE classid
             WHEN 'pg_proc'::regclass THEN (SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid = objid)
             WHEN 'pg_rewrite'::regclass THEN (SELECT concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid = objid)
             WHEN 'pg_policy'::regclass THEN (SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE oid = objid)
             WHEN 'pg_trigger'::regclass THEN (SELECT tgqual::text FROM pg_trigger WHERE oid = objid)
             WHEN 'pg_attrdef'::regclass THEN (SELECT adbin::text FROM pg_attrdef WHERE oid = objid)
             WHEN 'pg_constraint'::regclass THEN (SELECT conbin::text FROM pg_constraint WHERE oid = objid)
-          END ~ (SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' FROM query_function)
+          END ~ (':funcid (' || oids || ') ')
+        UNION ALL
+        SELECT 'SHARDED_SEQUENCE', c.tableoid, c.oid, '' FROM pg_class c WHERE relname = ANY ($10::name[])
+          AND (c.oid IN (TABLE sharded_table) OR relkind = 'S' AND EXISTS (SELECT FROM pg_depend
+            WHERE (classid, objid, refclassid) = (c.tableoid, c.oid, c.tableoid) AND refobjid IN (TABLE sharded_table)))
         UNION ALL
         SELECT 'USER_TRIGGER', classid, objid, '' FROM reachable
         WHERE classid = 'pg_trigger'::regclass AND (SELECT tgname !~ '^lockstep_' FROM pg_trigger WHERE oid = objid)
@@ -228,6 +240,8 @@ final class DependencyQuery {
             shardedTables)
         .forEach(values -> parameters.add(Parameter.ofText(Sql.formatArray(values))));
     parameters.add(Parameter.ofText(Boolean.toString(names.mayWrite())));
+    parameters.add(
+        Parameter.ofText(Sql.formatArray(names.getNames(ReferencedNames.Kind.SET_SEQUENCE))));
     return queryRows(connection, TEMPLATE, parameters).stream()
         .map(
             row ->

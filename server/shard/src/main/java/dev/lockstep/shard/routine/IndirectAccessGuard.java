@@ -247,12 +247,17 @@ public final class IndirectAccessGuard {
                       + dependency.description(),
                   "It would see only one shard. Query the table in a separate statement.");
           case OPAQUE_CODE -> throw createOpaqueCodeRefusal(dependency.description());
-          case STRING_BODY -> names = addBody(names, dependency.description(), dependency.body());
+          case SHARDED_SEQUENCE -> throw createSetvalRefusal();
+          case STRING_BODY, SETVAL_CALL ->
+              names = addBody(names, dependency.description(), dependency.body());
           case USER_TRIGGER -> selfContained = false;
           case NAMED_OBJECT -> selfContained &= !checkedNames.equals(statementNames);
         }
       }
     } while (!names.equals(checkedNames));
+    if (names.getNames(ReferencedNames.Kind.SET_SEQUENCE).contains("")) {
+      throw createSetvalRefusal();
+    }
     boolean signalsBackends =
         names.names().stream().anyMatch(name -> SIGNAL_FUNCTIONS.contains(name.text()));
     return new Analysis(selfContained && !signalsBackends, containsDdl(names), signalsBackends);
@@ -282,6 +287,12 @@ public final class IndirectAccessGuard {
         && !(tokens.get(index + 1).isAnyWord(ROUTINE_KINDS)
             && tokens.get(index + 2).isIdentifier()
             && (tokens.get(index + 3).isSymbol("(") || tokens.get(index + 3).isSymbol(".")));
+  }
+
+  private static SqlException createSetvalRefusal() {
+    return SqlException.createUnsupported(
+        "setval in a routine, view or DO block could modify a sharded sequence on one server only",
+        "Send SELECT setval(...) as a statement, or name an unsharded sequence by a constant.");
   }
 
   private static SqlException createOpaqueCodeRefusal(String description) {

@@ -1,6 +1,5 @@
 package dev.lockstep.acceptance.adoption;
 
-import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -423,13 +422,18 @@ class AdoptedCatalogTest {
   }
 
   @Test
-  void advancesASequenceOnAllServersOrNoneInAView() throws Exception {
+  void refusesSetvalThatAViewOrTriggerReaches() throws Exception {
     for (PlainServer server : SERVERS) {
       server.executeAsAdmin(
           """
           CREATE FUNCTION reserve_ids() RETURNS bigint SECURITY DEFINER RETURN setval('public.events_id_seq', 900000);
           CREATE VIEW id_reservation AS SELECT reserve_ids();
-          GRANT SELECT ON id_reservation TO lockstep_app
+          CREATE VIEW id_jump AS SELECT setval('public.events_id_seq', 900000);
+          CREATE FUNCTION request_ids() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql
+            AS $$BEGIN PERFORM setval(pg_get_serial_sequence('events', 'id'), 900000); RETURN NEW; END$$;
+          CREATE TABLE id_requests (id int);
+          CREATE TRIGGER request_ids BEFORE INSERT ON id_requests FOR EACH ROW EXECUTE FUNCTION request_ids();
+          GRANT ALL ON id_reservation, id_jump, id_requests TO lockstep_app
           """);
     }
     List<String> positions =
@@ -437,18 +441,19 @@ class AdoptedCatalogTest {
     String advancedQuery = "SELECT last_value >= 900000 FROM public.events_id_seq";
     try (Connection gateway = connectAsOperator()) {
       assertThat(queryServers(advancedQuery)).containsOnly("f");
-      Jdbc.execute(gateway, "SELECT * FROM id_reservation");
-      List<String> advanced = queryServers(advancedQuery);
-      expectFailure(
-          "sql-18: setval in a routine that only a view reaches runs on one server",
-          AssertionError.class,
-          () -> assertThat(advanced).containsOnly(advanced.getFirst()));
+      for (String sql :
+          List.of("TABLE id_reservation", "TABLE id_jump", "INSERT INTO id_requests VALUES (1)")) {
+        assertThatThrownBy(() -> Jdbc.execute(gateway, sql))
+            .hasFieldOrPropertyWithValue("SQLState", "0A000")
+            .hasMessageContaining("setval");
+      }
+      assertThat(queryServers(advancedQuery)).containsOnly("f");
     } finally {
       for (int shardId = 0; shardId < SERVERS.size(); shardId++) {
         SERVERS
             .get(shardId)
             .executeAsAdmin(
-                "DROP FUNCTION reserve_ids CASCADE; SELECT setval('public.events_id_seq', %s)"
+                "DROP FUNCTION reserve_ids, request_ids CASCADE; DROP VIEW id_jump; DROP TABLE id_requests; SELECT setval('public.events_id_seq', %s)"
                     .formatted(positions.get(shardId)));
       }
     }
