@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.query;
 
+import dev.lockstep.sql.TokenRange;
+import java.util.ArrayList;
 import dev.lockstep.core.Sql;
 import dev.lockstep.gateway.routing.StatementTraits;
 import dev.lockstep.sql.function.Volatility;
@@ -57,6 +59,27 @@ record RoutineCalls(@Nullable String volatilityQuery, boolean usesSessionState) 
       case SERVER -> true;
       case VOLATILE -> !Calls.isUnknown(node) && !Calls.isValueGenerator(node);
     };
+  }
+
+  /**
+   * Returns whether {@code query} can use a user-defined routine, type, collation, operator or cast
+   * in the client's transaction. It can reach any other such object only through one of these.
+   */
+  boolean mayUseUserObject(TokenRange query, QueryContext context, int shardId) {
+    if (volatilityQuery != null) {
+      return true;
+    }
+    List<String> names = new ArrayList<>(ReferencedNames.IMPLIED_OPERATORS);
+    ReferencedNames.scanUtilityStatement(query).names().forEach(name -> names.add(name.text()));
+    String sql =
+        """
+        SELECT EXISTS (SELECT FROM pg_catalog.pg_cast WHERE oid >= 16384) OR EXISTS (SELECT FROM (
+          SELECT oid, proname FROM pg_catalog.pg_proc UNION ALL SELECT oid, oprname FROM pg_catalog.pg_operator
+          UNION ALL SELECT oid, collname FROM pg_catalog.pg_collation) object WHERE oid >= 16384 AND proname = ANY (%s))
+        """
+            .formatted(formatArray(names));
+    BoundStatement statement = new StatementBinder(context.getVersions(), List.of()).bindStatement(sql, Formats.TEXT);
+    return "t".equals(ShardPortal.queryText(context.getSession(shardId, false), statement));
   }
 
   /** The result is not cached, because no version changes when a routine is replaced. */
