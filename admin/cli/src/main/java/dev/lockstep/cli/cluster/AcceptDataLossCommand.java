@@ -42,7 +42,9 @@ final class AcceptDataLossCommand implements Callable<Integer> {
 
   @Option(
       names = "--admit-unrepaired",
-      description = "Admits clients even if the repair fails. Ids can then repeat, and routines and privileges can be old.")
+      description =
+          "Admits clients even if the repair fails. Ids can then repeat, and routines and"
+              + " privileges can be old.")
   boolean admitsUnrepaired;
 
   record Report(
@@ -119,7 +121,10 @@ final class AcceptDataLossCommand implements Callable<Integer> {
     return true;
   }
 
-  /** Repairs this shard and those that still await a repair, and admits clients to those that are repaired. */
+  /**
+   * Repairs this shard and those that still await a repair, and admits clients to those that are
+   * repaired.
+   */
   private int repairShard(ClusterConnection connection) throws InterruptedException {
     var timeline = connection.metadata().query(new Query.GetTimeline());
     List<Integer> pendingIds =
@@ -135,18 +140,20 @@ final class AcceptDataLossCommand implements Callable<Integer> {
         return exitCode;
       }
     } catch (SQLException | IOException | IllegalStateException failure) {
-      System.err.println(
-          "lockstep: the sequences cannot be advanced: " + failure.getMessage());
+      System.err.println("lockstep: the sequences cannot be advanced: " + failure.getMessage());
       hasRepairedSequences = false;
     }
     for (int pendingId : pendingIds) {
       boolean isRepaired =
-          (pendingId == shardId ? hasRepairedObjects : repairSharedObjects(connection, pendingId) == 0)
+          (pendingId == shardId
+                  ? hasRepairedObjects
+                  : repairSharedObjects(connection, pendingId) == 0)
               && hasRepairedSequences;
       exitCode |= isRepaired ? 0 : 1;
       if (!isRepaired && !admitsUnrepaired) {
         System.err.printf(
-            "lockstep: shard %d admits no client until this command succeeds for it, or has --admit-unrepaired%n",
+            "lockstep: shard %d admits no client until this command succeeds for it, or has"
+                + " --admit-unrepaired%n",
             pendingId);
         continue;
       }

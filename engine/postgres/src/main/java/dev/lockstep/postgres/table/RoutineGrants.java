@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.table;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.sql.query.RoutineGraph;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -107,7 +108,7 @@ final class RoutineGrants {
       )
       TABLE privileged;
       """
-          .replace("{libraries}", RoutineRole.TABLE_FREE_LIBRARIES);
+          .replace("{libraries}", RoutineGraph.TABLE_FREE_LIBRARIES);
 
   static final String CREATE_TUPLE_FUNCTION =
       """

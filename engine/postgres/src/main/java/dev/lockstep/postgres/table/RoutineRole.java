@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.table;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.sql.query.RoutineGraph;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -19,22 +20,6 @@ public final class RoutineRole {
 
   /** PL/pgSQL with an inline handler that is SECURITY DEFINER for this role. */
   public static final String BLOCK_LANGUAGE = "lockstep_plpgsql";
-
-  /** SQL constants for the built-in functions that read the relations which an argument names. */
-  public static final String QUERY_FUNCTION_NAMES =
-      """
-      'query_to_xml', 'query_to_xml_and_xmlschema', 'table_to_xml', 'table_to_xml_and_xmlschema',
-      'schema_to_xml', 'schema_to_xml_and_xmlschema', 'database_to_xml',
-      'database_to_xml_and_xmlschema', 'ts_stat', 'ts_rewrite'
-      """;
-
-  /** Selects those functions from pg_proc by their C symbols, which also finds aliases. */
-  public static final String IS_QUERY_FUNCTION =
-      "prosrc IN ('ts_stat1', 'ts_stat2', 'tsquery_rewrite_query', " + QUERY_FUNCTION_NAMES + ")";
-
-  /** Matches the extension libraries whose C functions read no table that an argument names. */
-  public static final String TABLE_FREE_LIBRARIES =
-      "btree_gi(n|st)|citext|cube|hstore|_int|isn|ltree|moddatetime|pg_stat_statements|pg_trgm|pgcrypto|postgis-\\d+|unaccent|uuid-ossp|vector";
 
   /**
    * lockstep_library owns the routines that no client has created. Clients are not its members, so
@@ -198,7 +183,7 @@ public final class RoutineRole {
         EXECUTE script;
       END $$
       """
-          .replace("{condition}", IS_QUERY_FUNCTION);
+          .replace("{condition}", RoutineGraph.IS_QUERY_FUNCTION);
 
   private RoutineRole() {}
 

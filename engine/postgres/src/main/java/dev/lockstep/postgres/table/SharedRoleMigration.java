@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.table;
 
+import dev.lockstep.sql.query.RoutineGraph;
+
 /**
  * The SQL that gives the {@link ClientRoles} the access that clients had when they all logged in as
  * lockstep_app, with the privileges of the owner lockstep_routine.
@@ -42,7 +44,7 @@ final class SharedRoleMigration {
         END LOOP;
       END $$;
       """
-          .replace("{is query function}", RoutineRole.IS_QUERY_FUNCTION);
+          .replace("{is query function}", RoutineGraph.IS_QUERY_FUNCTION);
 
   /**
    * Creates a function that exists until {@link #MIGRATE_POLICIES} has run it. Without FORCE ROW

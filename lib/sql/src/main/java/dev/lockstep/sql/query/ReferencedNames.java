@@ -53,6 +53,13 @@ public record ReferencedNames(Set<Name> names, boolean mayWrite) {
         .addTokens(tokens, List.of(Kind.TYPE, Kind.RELATION));
   }
 
+  /** Returns only the routines that {@code tokens} call by name. */
+  public static ReferencedNames scanCalls(TokenRange tokens) {
+    Set<Name> calls = new HashSet<>(scanUtilityStatement(tokens).names());
+    calls.removeIf(name -> name.kind() != Kind.ROUTINE);
+    return new ReferencedNames(calls, false);
+  }
+
   /** Returns these names and those of a routine body in SQL or PL/pgSQL. */
   public ReferencedNames addRoutineBody(TokenRange body) {
     Set<Name> union = new HashSet<>(names);

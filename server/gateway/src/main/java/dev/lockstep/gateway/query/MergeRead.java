@@ -61,8 +61,12 @@ final class MergeRead {
     readsMergeShard = route.query().hasUnmanagedRelations() || volatility != Volatility.IMMUTABLE;
     // A scratch transaction would use the committed definitions of the types and routines.
     requiresClientSession =
-        context.hasPrivateSnapshot(mergeShardId) && (readsMergeShard || (context.hasSharedDdl()
- && read.prepared().routineCalls().mayUseUserObject(route.query().syntax().tokens(), context, mergeShardId)));
+        context.hasPrivateSnapshot(mergeShardId)
+            && (readsMergeShard
+                || (context.hasSharedDdl()
+                    && read.prepared()
+                        .routineCalls()
+                        .mayUseUserObject(route.query().syntax().tokens(), context, mergeShardId)));
     collector =
         new FragmentCollector(
             read.createBinder(),
@@ -214,7 +218,8 @@ final class MergeRead {
   private MergeTables openMergeTables() {
     if (requiresClientSession && !readsMergeShard) {
       throw SqlException.createUnsupported(
-          "too many rows of other shards for a query with a user-defined routine or type, in a transaction with DDL on such objects",
+          "too many rows of other shards for a query with a user-defined routine or type, in a"
+              + " transaction with DDL on such objects",
           "Commit the DDL first, or add conditions to the query's WHERE clause.");
     } else if (requiresClientSession) {
       throw SqlException.createUnsupported(

@@ -1,9 +1,8 @@
 package dev.lockstep.gateway.query;
 
-import dev.lockstep.sql.TokenRange;
-import java.util.ArrayList;
 import dev.lockstep.core.Sql;
 import dev.lockstep.gateway.routing.StatementTraits;
+import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.function.Volatility;
 import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.ParsedQuery;
@@ -11,6 +10,7 @@ import dev.lockstep.sql.query.ReferencedNames;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.link.BoundStatement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +78,8 @@ record RoutineCalls(@Nullable String volatilityQuery, boolean usesSessionState) 
           UNION ALL SELECT oid, collname FROM pg_catalog.pg_collation) object WHERE oid >= 16384 AND proname = ANY (%s))
         """
             .formatted(formatArray(names));
-    BoundStatement statement = new StatementBinder(context.getVersions(), List.of()).bindStatement(sql, Formats.TEXT);
+    BoundStatement statement =
+        new StatementBinder(context.getVersions(), List.of()).bindStatement(sql, Formats.TEXT);
     return "t".equals(ShardPortal.queryText(context.getSession(shardId, false), statement));
   }
 

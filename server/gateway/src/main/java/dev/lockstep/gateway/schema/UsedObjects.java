@@ -1,25 +1,31 @@
 package dev.lockstep.gateway.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.Sql;
+import dev.lockstep.gateway.session.EvaluationQuery;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.ObjectModification;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
 import dev.lockstep.sql.function.BuiltInFunctions;
 import dev.lockstep.sql.function.Volatility;
-import dev.lockstep.wire.DataRows;
-import dev.lockstep.wire.link.Response;
+import dev.lockstep.sql.query.ReferencedNames;
+import dev.lockstep.sql.query.ReferencedNames.Kind;
+import dev.lockstep.sql.query.ReferencedNames.Name;
+import dev.lockstep.sql.query.RoutineGraph;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names of the types and routines that a statement may use, also through other objects. Any
@@ -27,40 +33,20 @@ import java.util.regex.Pattern;
  */
 final class UsedObjects {
   /**
-   * A trigger, default, constraint, index or rule belongs to its owner, and a cast to its types.
+   * Lists the routines of the indexes of the tables $1, and of their constraints if $2. Unless $3,
+   * only a column of one of the domains $4 makes ALTER TABLE evaluate them.
    */
-  private static final String QUERY_REFERENCES =
+  private static final String QUERY_ROW_CHECKS =
       """
-      WITH RECURSIVE object(oid, name) AS (
-        SELECT oid, proname FROM pg_catalog.pg_proc WHERE oid >= 16384
-        UNION ALL SELECT t.oid, typname FROM pg_catalog.pg_type t LEFT JOIN pg_catalog.pg_class c ON c.oid = typrelid
-          WHERE t.oid >= 16384 AND coalesce(relkind, 'c') = 'c'
-        UNION ALL SELECT oid, oprname FROM pg_catalog.pg_operator WHERE oid >= 16384
-        UNION ALL SELECT oid, collname FROM pg_catalog.pg_collation WHERE oid >= 16384
-        UNION ALL SELECT oid, relname FROM pg_catalog.pg_class WHERE oid >= 16384 AND {includes relations}
-      ), dependency(oid, target_oid) AS MATERIALIZED (
-        SELECT objid, refobjid FROM pg_catalog.pg_depend WHERE refobjid >= 16384
-        UNION ALL
-        SELECT refobjid, objid FROM pg_catalog.pg_depend WHERE refobjid >= 16384 AND (deptype IN ('a', 'i')
-          OR (classid, refclassid) IN (('pg_cast'::regclass, 'pg_type'::regclass),
-            ('pg_constraint'::regclass, 'pg_class'::regclass)))
-      ), reached(oid) AS (
-        SELECT oid FROM object WHERE name = ANY ({names}::name[])
-        UNION SELECT refobjid FROM pg_catalog.pg_class c JOIN LATERAL (
-            SELECT oid FROM pg_catalog.pg_constraint WHERE conrelid = c.oid AND {checks constraints}
-            UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid = c.oid) rule(oid) ON true
-          JOIN pg_catalog.pg_depend ON objid = rule.oid
-          WHERE relname = ANY ({checked tables}::name[]) AND refobjid >= 16384
-            AND ({checks constraints} OR {computes column} OR EXISTS (
-              SELECT FROM pg_catalog.pg_type WHERE typtype = 'd' AND oid >= 16384 AND typname = ANY ({names}::name[])))
-            AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
-        UNION SELECT target_oid FROM reached JOIN dependency USING (oid)
-      )
-      SELECT string_agg(concat(quote_ident(name), ';', prosrc, CASE WHEN prosqlbody IS NOT NULL THEN pg_get_function_sqlbody(oid) END), chr(10) || ';')
-      FROM reached JOIN object USING (oid) LEFT JOIN pg_catalog.pg_proc USING (oid)
+      SELECT proname FROM pg_catalog.pg_class c JOIN LATERAL (
+          SELECT tableoid, oid FROM pg_catalog.pg_constraint WHERE conrelid = c.oid AND $2::boolean
+          UNION ALL SELECT c.tableoid, indexrelid FROM pg_catalog.pg_index WHERE indrelid = c.oid) rule(class, oid) ON true
+        JOIN pg_catalog.pg_depend ON (classid, objid) = (rule.class, rule.oid)
+        LEFT JOIN pg_catalog.pg_operator o ON (refclassid, refobjid) = (o.tableoid, o.oid)
+        JOIN pg_catalog.pg_proc p ON p.oid = coalesce(oprcode::oid, CASE refclassid WHEN p.tableoid THEN refobjid END)
+      WHERE relname = ANY ($1::name[]) AND ($3::boolean OR EXISTS (
+        SELECT FROM pg_catalog.pg_type WHERE typtype = 'd' AND oid >= 16384 AND typname = ANY ($4::name[])))
       """;
-
-  private static final Pattern PARAMETER = Pattern.compile("[{][a-z ]+[}]");
 
   /** In DDL, these precede the name of a table, column, constraint or index. */
   private static final Set<String> NAME_PREFIXES =
@@ -75,10 +61,7 @@ final class UsedObjects {
 
   private final Session session;
   private final List<TokenRange> bodies = new ArrayList<>();
-  private final boolean checksConstraints;
-  private final boolean computesColumn;
   private final Set<String> names = new HashSet<>();
-  private final Set<String> checkedTables = new HashSet<>();
   private boolean hasDynamicSql;
 
   /** Also follows the definitions of {@code queuedDdl}, which no catalog shows yet. */
@@ -97,27 +80,48 @@ final class UsedObjects {
         addName(tokens.get(index));
       }
     }
-    checksConstraints =
+    boolean checksConstraints =
         tokens.asList().stream().anyMatch(token -> token.isAnyWord(ROW_CHECK_WORDS));
-    computesColumn = mayComputeColumn(tokens);
     if (!usesRows
         && tokens.matchesWords(0, "alter", "table")
         && (checksConstraints || tokens.containsKeywords("add"))) {
-      tokens.asList().stream()
-          .filter(Token::isIdentifier)
-          .map(Token::value)
-          .forEach(checkedTables::add);
+      List<String> parameters =
+          List.of(
+              Sql.formatArray(tokens.asList().stream().map(Token::value).toList()),
+              String.valueOf(checksConstraints),
+              String.valueOf(checksConstraints || mayComputeColumn(tokens)),
+              Sql.formatArray(names));
+      queryCatalog(QUERY_ROW_CHECKS, parameters).forEach(name -> names.add(requireNonNull(name)));
     }
     code.stream().skip(1).forEach(this::addBody);
     // Creating a trigger calls nothing.
     for (int count = 0; count < names.size() && !(statement instanceof Statement.TriggerDdl); ) {
+      addReachedObjects(usesRows);
       count = names.size();
-      addBody(TokenRange.tokenize(readReferences(usesRows)));
       for (Statement.Utility ddl : queuedDdl) {
         if (ObjectModification.listModifications(ddl.tokens()).stream()
             .anyMatch(modification -> names.contains(modification.name()))) {
           ObjectModification.listCode(ddl.tokens()).forEach(this::addBody);
         }
+      }
+    }
+  }
+
+  private void addReachedObjects(boolean usesRows) {
+    Set<Name> roots = new HashSet<>();
+    for (String name : names) {
+      Stream.of(Kind.TYPE, Kind.ROUTINE, Kind.OPERATOR, usesRows ? Kind.RELATION : Kind.TYPE)
+          .forEach(kind -> roots.add(new Name(kind, name)));
+    }
+    RoutineGraph graph =
+        RoutineGraph.readGraph(
+            new ReferencedNames(roots, usesRows), List.of(), true, this::queryCatalog);
+    for (RoutineGraph.Vertex vertex : graph.vertices()) {
+      switch (vertex.kind()) {
+        case STRING_BODY, STORED_BODY -> addBody(TokenRange.tokenize(vertex.body()));
+        case ROUTINE, OTHER_OBJECT -> names.add(vertex.description());
+        case OPAQUE_CODE -> hasDynamicSql = true;
+        default -> {}
       }
     }
   }
@@ -134,8 +138,9 @@ final class UsedObjects {
   /** Returns whether a table or view of a user has one of {@code relationNames}. */
   boolean containsRelation(List<String> relationNames) {
     return !queryCatalog(
-            "SELECT min(relname::text) FROM pg_catalog.pg_class WHERE oid >= 16384 AND relname = ANY (%s::name[])"
-                .formatted(Sql.quoteLiteral(Sql.formatArray(relationNames))))
+            "SELECT relname FROM pg_catalog.pg_class WHERE oid >= 16384 AND relname = ANY"
+                + " ($1::name[])",
+            List.of(Sql.formatArray(relationNames)))
         .isEmpty();
   }
 
@@ -167,33 +172,22 @@ final class UsedObjects {
     }
   }
 
-  private String readReferences(boolean includesRelations) {
-    Map<String, String> values =
-        Map.of(
-            "{includes relations}", String.valueOf(includesRelations),
-            "{checks constraints}", String.valueOf(checksConstraints),
-            "{computes column}", String.valueOf(computesColumn),
-            "{names}", Sql.quoteLiteral(Sql.formatArray(List.copyOf(names))),
-            "{checked tables}", Sql.quoteLiteral(Sql.formatArray(List.copyOf(checkedTables))));
-    return queryCatalog(
-        PARAMETER
-            .matcher(QUERY_REFERENCES)
-            .replaceAll(
-                parameter ->
-                    Matcher.quoteReplacement(
-                        Objects.requireNonNull(values.get(parameter.group())))));
-  }
-
   /** Reads shard 0's catalog, with the client's uncommitted DDL if there is any. */
-  private String queryCatalog(String query) {
+  private List<@Nullable String> queryCatalog(String query, List<String> values) {
+    List<Parameter> parameters = values.stream().map(Parameter::ofText).toList();
     for (ShardSession shard : session.getTransaction().getParticipants().getWrittenSessions()) {
       if (shard.getShardId() == Session.HOME_SHARD_ID) {
-        Response response = shard.executeSql(query);
-        String text = DataRows.decodeText(Objects.requireNonNull(response.readRow()), 0);
-        response.awaitCompletion();
-        return Objects.requireNonNullElse(text, "");
+        // An adopted server would compile the overestimated query.
+        shard.executeSql("SAVEPOINT lockstep_used_objects");
+        shard.executeSql("SET LOCAL jit = off");
+        var rows =
+            new EvaluationQuery(shard, BoundStatement.ofSql(query, parameters, Formats.TEXT))
+                .readValues();
+        shard.executeSql("ROLLBACK TO lockstep_used_objects");
+        shard.executeSql("RELEASE lockstep_used_objects").awaitCompletion();
+        return rows;
       }
     }
-    return Objects.requireNonNullElse(session.evaluateQuery(query, List.of(), true).getFirst(), "");
+    return session.evaluateQuery(query, parameters, true);
   }
 }

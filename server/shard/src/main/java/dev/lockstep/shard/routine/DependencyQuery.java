@@ -2,14 +2,12 @@ package dev.lockstep.shard.routine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.core.Sql;
-import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.query.ReferencedNames;
+import dev.lockstep.sql.query.RoutineGraph;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Formats;
-import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.StatementTemplate;
@@ -17,250 +15,67 @@ import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Finds in PostgreSQL's catalog everything that a statement with given names can execute. */
+/** Reads the {@link RoutineGraph} of an adopted server, and the version of its catalog. */
 final class DependencyQuery {
-  /** The result rows that matter to {@link IndirectAccessGuard}. */
-  enum Kind {
-    /** A sharded table or partition that a routine, view, rule or policy references. */
-    SHARDED_RELATION,
-    /** Code whose table access the catalog does not show. */
-    OPAQUE_CODE,
-    /** A routine in SQL or PL/pgSQL whose body is a string. */
-    STRING_BODY,
-    /** A stored expression that calls setval. */
-    SETVAL_CALL,
-    /** A sharded table or its sequence, which a reached call of setval can name. */
-    SHARDED_SEQUENCE,
-    /** A trigger, which could observe that writes share a statement or a transaction. */
-    USER_TRIGGER,
-    /** An unsharded relation, a routine or an operator that the statement itself can name. */
-    NAMED_OBJECT
-  }
-
-  /** One reachable object; {@code body} is meaningful if the kind is STRING_BODY or SETVAL_CALL. */
-  record Dependency(Kind kind, String description, String body) {}
-
-  private static final Map<String, String> SETTINGS =
-      Map.of(
-          "search_path",
-          "pg_catalog",
-          "plan_cache_mode",
-          "force_generic_plan",
-          "jit",
-          "off",
-          "enable_seqscan",
-          "off",
-          // Bounds the hash tables, which the executor allocates for the overestimated recursion.
-          "work_mem",
-          "64kB");
-
   /**
-   * OIDs from 16384 belong to objects that users created. pg_depend omits built-in functions, so
-   * calls of those are searched in the stored expression trees.
+   * Must cover every catalog that the graph reads. DDL deletes a row or writes one with a new xmin.
+   * pg_depend represents the types in pg_attribute, and pg_class represents pg_index.
    */
-  private static final String SQL =
+  private static final String SIGNATURE_QUERY =
       """
-      WITH RECURSIVE sharded_table AS (
-        SELECT c.oid FROM unnest($8::text[]) name, parse_ident(name) part, pg_class c
-        WHERE relname = part[2]::name AND relnamespace = to_regnamespace(quote_ident(part[1]))
-      ), query_function AS (
-        SELECT oid FROM pg_proc WHERE proname IN ({query function names}) AND {is query function}
-      ), routine AS NOT MATERIALIZED (
-        SELECT p.tableoid, p.*, lanname FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-        WHERE CASE WHEN p.oid < 16384 OR lanname = 'internal' THEN {is query function}
-          WHEN lanname = 'c' THEN provolatile <> 'i' AND probin !~ '/({libraries})$'
-          ELSE pronamespace::regnamespace::text !~ '^lockstep(_|$)' END
-      ), named(classid, objid, nested) AS (
-        SELECT tableoid, oid, relname = ANY ($2::name[]) FROM pg_class
-        WHERE relname = ANY ($1::name[] || $2::name[]) AND oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f')
-          AND relnamespace::regnamespace::text !~ '^lockstep_t[0-9]'
-        UNION ALL
-        SELECT tableoid, oid, false FROM routine WHERE proname = ANY ($4::name[] || $5::name[])
-          AND (proname = ANY ($4::name[]) OR (pronargs > 0 AND pronargs - pronargdefaults <= 1))
-        UNION ALL
-        -- Compiled code can reach a routine through support functions and parameter defaults.
-        SELECT tableoid, oid, false FROM pg_proc WHERE proname = ANY ($4::name[] || $5::name[])
-          AND oid >= 16384 AND (prokind = 'a' OR (pronargdefaults > 0 AND proname = ANY ($4::name[])))
-        UNION ALL
-        SELECT o.tableoid, o.oid, false FROM pg_operator o
-        WHERE o.oid >= 16384 AND oprname = ANY ($6::name[] || $7::name[])
-          AND EXISTS (SELECT FROM routine WHERE oid = oprcode OFFSET 0)
-          -- Another overload of a built-in operator is reached through its operand's type.
-          AND (greatest(oprleft, oprright) < 16384
-            OR NOT EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oid < 16384 OFFSET 0)
-            OR EXISTS (SELECT FROM pg_type WHERE oid IN (oprleft, oprright) AND typtype = 'd')
-            OR EXISTS (SELECT FROM pg_cast WHERE oid >= 16384 AND castcontext = 'i' AND casttarget IN (oprleft, oprright)))
-      ), reachable(classid, objid, nested) AS (
-        (TABLE named
-          UNION ALL SELECT tableoid, oid, false FROM pg_type WHERE typname = ANY ($3::name[]) AND oid >= 16384
-          UNION ALL SELECT tableoid, oid, false FROM pg_cast WHERE oid >= 16384 AND greatest(castsource, casttarget) < 16384)
-        UNION
-        SELECT successor.* FROM reachable r, LATERAL (
-          SELECT refclassid, refobjid, bool_and(deptype = 'n' AND refclassid = 'pg_class'::regclass
-            AND classid IN ('pg_proc'::regclass, 'pg_rewrite'::regclass, 'pg_policy'::regclass))
-          FROM pg_depend WHERE (classid, objid) = (r.classid, r.objid) AND refobjid >= 16384
-            AND (refclassid IN ('pg_proc'::regclass, 'pg_type'::regclass, 'pg_operator'::regclass)
-              OR (refclassid = 'pg_class'::regclass AND classid <> 'pg_type'::regclass))
-          GROUP BY 1, 2
-          UNION ALL
-          SELECT *, false FROM (
-            SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (r.classid, r.objid)
-              AND (classid IN ('pg_cast'::regclass, 'pg_constraint'::regclass) OR (classid = 'pg_operator'::regclass
-                AND (SELECT oprname FROM pg_operator WHERE oid = objid) = ANY ($6::name[] || $7::name[])))
-            UNION ALL SELECT t.tableoid, atttypid FROM pg_type t JOIN pg_attribute ON attrelid = typrelid
-              WHERE t.oid = r.objid AND atttypid >= 16384
-            UNION ALL SELECT 'pg_proc'::regclass, amproc FROM pg_amproc
-              WHERE oid >= 16384 AND amproclefttype = r.objid AND amprocfamily IN (SELECT f.oid
-                FROM pg_opfamily f JOIN pg_am m ON m.oid = opfmethod WHERE amname IN ('btree', 'hash'))
-          ) type_part WHERE r.classid = 'pg_type'::regclass
-          UNION ALL
-          SELECT *, false FROM (
-            SELECT tableoid, oid FROM pg_rewrite WHERE ev_class = r.objid
-            UNION ALL SELECT tableoid, oid FROM pg_policy WHERE polrelid = r.objid
-          ) read_part WHERE r.classid = 'pg_class'::regclass
-          UNION ALL
-          SELECT *, false FROM (
-            SELECT tableoid, oid FROM pg_trigger WHERE tgrelid = r.objid AND NOT tgisinternal
-            UNION ALL SELECT r.classid, tgconstrrelid FROM pg_trigger
-              WHERE tgrelid = r.objid AND tgfoid::regproc::text ~ 'RI_FKey_(cascade|set)'
-            UNION ALL SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = r.objid
-            UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = r.objid AND contype = 'c'
-            UNION ALL SELECT r.classid, indexrelid FROM pg_index
-              WHERE indrelid = r.objid AND coalesce(indexprs, indpred) IS NOT NULL
-            -- Only its own triggers and CHECK constraints let a partition run other code than its parent.
-            UNION ALL SELECT r.classid, inhrelid FROM pg_inherits WHERE inhparent = r.objid
-              AND (r.objid NOT IN (TABLE sharded_table)
-                OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = inhrelid AND contype = 'c' AND coninhcount = 0 OFFSET 0)
-                OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = inhrelid AND tgname !~ '^lockstep_' OFFSET 0))
-          ) write_part WHERE r.classid = 'pg_class'::regclass AND $9::boolean
-        ) successor
-      ), finding(kind, classid, objid, body) AS (
-        SELECT 'SHARDED_RELATION', classid, objid, '' FROM reachable
-        WHERE nested AND pg_partition_root(objid)::oid IN (TABLE sharded_table)
-        UNION ALL
-        SELECT CASE WHEN lanname IN ('sql', 'plpgsql') AND length(prosrc) <= 65536 THEN 'STRING_BODY'
-          ELSE 'OPAQUE_CODE' END, classid, objid, left(prosrc, 65536)
-        FROM reachable, LATERAL (SELECT lanname, prosrc FROM routine WHERE oid = objid AND prosqlbody IS NULL OFFSET 0) code
-        WHERE classid = 'pg_proc'::regclass
-        UNION ALL
-        SELECT call.kind, classid, objid, CASE WHEN call.kind = 'OPAQUE_CODE' THEN ''
-            WHEN classid = 'pg_proc'::regclass THEN coalesce(pg_get_function_sqlbody(objid), 'setval()') ELSE 'setval()' END
-        FROM reachable, (SELECT 'OPAQUE_CODE', string_agg(oid::text, '|') FROM query_function
-          UNION ALL SELECT 'SETVAL_CALL', string_agg(oid::text, '|') FROM pg_proc WHERE proname = 'setval') call(kind, oids)
-        WHERE CASE classid
-            WHEN 'pg_proc'::regclass THEN (SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid = objid)
-            WHEN 'pg_rewrite'::regclass THEN (SELECT concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid = objid)
-            WHEN 'pg_policy'::regclass THEN (SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE oid = objid)
-            WHEN 'pg_trigger'::regclass THEN (SELECT tgqual::text FROM pg_trigger WHERE oid = objid)
-            WHEN 'pg_attrdef'::regclass THEN (SELECT adbin::text FROM pg_attrdef WHERE oid = objid)
-            WHEN 'pg_constraint'::regclass THEN (SELECT conbin::text FROM pg_constraint WHERE oid = objid)
-          END ~ (':funcid (' || oids || ') ')
-        UNION ALL
-        SELECT 'SHARDED_SEQUENCE', c.tableoid, c.oid, '' FROM pg_class c WHERE relname = ANY ($10::name[])
-          AND (c.oid IN (TABLE sharded_table) OR relkind = 'S' AND EXISTS (SELECT FROM pg_depend
-            WHERE (classid, objid, refclassid) = (c.tableoid, c.oid, c.tableoid) AND refobjid IN (TABLE sharded_table)))
-        UNION ALL
-        SELECT 'USER_TRIGGER', classid, objid, '' FROM reachable
-        WHERE classid = 'pg_trigger'::regclass AND (SELECT tgname !~ '^lockstep_' FROM pg_trigger WHERE oid = objid)
-        UNION ALL
-        SELECT 'NAMED_OBJECT', classid, objid, '' FROM named WHERE CASE classid
-          WHEN 'pg_class'::regclass THEN (SELECT relname NOT IN (SELECT (parse_ident(unnest($8::text[])))[2])
-              FROM pg_class WHERE oid = objid)
-            AND coalesce(pg_partition_root(objid)::oid, objid) NOT IN (TABLE sharded_table)
-          WHEN 'pg_operator'::regclass THEN (SELECT oprname <> ALL ($7::name[]) FROM pg_operator WHERE oid = objid)
-          ELSE true END
-      )
-      SELECT kind, coalesce(pg_describe_object(classid, objid, 0), 'a dropped object'), body FROM finding
-      """
-          .replace("{query function names}", RoutineRole.QUERY_FUNCTION_NAMES)
-          .replace("{is query function}", RoutineRole.IS_QUERY_FUNCTION)
-          .replace("{libraries}", RoutineRole.TABLE_FREE_LIBRARIES);
-
-  private static final StatementTemplate TEMPLATE =
-      new StatementTemplate(SQL, List.of(), Versions.NONE, Access.READ, true);
-
-  /**
-   * Must cover every catalog that {@link #SQL} reads. DDL deletes a row or writes one with a new
-   * xmin. pg_depend represents the types in pg_attribute, and pg_class represents pg_index.
-   */
-  private static final StatementTemplate SIGNATURE_TEMPLATE =
-      new StatementTemplate(
-          """
-          SELECT hash_array_extended(ARRAY(
-            SELECT xmin FROM pg_inherits
-            UNION ALL SELECT xmin FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid >= 16384
-            UNION ALL SELECT xmin FROM pg_amproc WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_attrdef WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_class WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_constraint WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_language WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_namespace WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_policy WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_rewrite WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_trigger WHERE oid >= 16384
-            UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384
-          ), 0)
-          """,
-          List.of(),
-          Versions.NONE,
-          Access.READ,
-          true);
+      SELECT hash_array_extended(ARRAY(
+        SELECT xmin FROM pg_inherits
+        UNION ALL SELECT xmin FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid >= 16384
+        UNION ALL SELECT xmin FROM pg_amproc WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_attrdef WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_class WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_constraint WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_language WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_namespace WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_policy WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_rewrite WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_trigger WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384
+      ), 0)
+      """;
 
   private DependencyQuery() {}
 
-  /** Returns a hash that changes with all DDL which can affect {@link #findDependencies}. */
+  /** Returns a hash that changes with all DDL which can affect {@link #readGraph}. */
   static String readSignature(BackendConnection connection) throws IOException {
-    return requireNonNull(
-        DataRows.decodeText(queryRows(connection, SIGNATURE_TEMPLATE, List.of()).getFirst(), 0));
+    return requireNonNull(queryValues(connection, SIGNATURE_QUERY, List.of()).getFirst());
   }
 
   /**
-   * Runs the query, which changes the settings of {@code connection}.
+   * Changes the settings of {@code connection}.
    *
    * @param shardedTables quoted, qualified names
    */
-  static List<Dependency> findDependencies(
+  static RoutineGraph readGraph(
       BackendConnection connection, ReferencedNames names, List<String> shardedTables)
       throws IOException {
-    List<Parameter> parameters = new ArrayList<>();
-    Stream.of(
-            names.getNames(ReferencedNames.Kind.RELATION),
-            names.getNames(ReferencedNames.Kind.NESTED_RELATION),
-            names.getNames(ReferencedNames.Kind.TYPE),
-            names.getNames(ReferencedNames.Kind.ROUTINE),
-            names.getNames(ReferencedNames.Kind.FIELD),
-            names.getNames(ReferencedNames.Kind.OPERATOR),
-            ReferencedNames.IMPLIED_OPERATORS,
-            shardedTables)
-        .forEach(values -> parameters.add(Parameter.ofText(Sql.formatArray(values))));
-    parameters.add(Parameter.ofText(Boolean.toString(names.mayWrite())));
-    parameters.add(
-        Parameter.ofText(Sql.formatArray(names.getNames(ReferencedNames.Kind.SET_SEQUENCE))));
-    return queryRows(connection, TEMPLATE, parameters).stream()
-        .map(
-            row ->
-                new Dependency(
-                    Kind.valueOf(requireNonNull(DataRows.decodeText(row, 0))),
-                    requireNonNull(DataRows.decodeText(row, 1)),
-                    requireNonNull(DataRows.decodeText(row, 2))))
-        .toList();
+    return RoutineGraph.readGraph(
+        names, shardedTables, false, (sql, values) -> queryValues(connection, sql, values));
   }
 
-  private static List<Message> queryRows(
-      BackendConnection connection, StatementTemplate template, List<Parameter> parameters)
-      throws IOException {
-    connection.applySettings(SETTINGS, List.of());
-    connection.sendBind(template, 0, "", BoundStatement.encodeBindings(parameters, Formats.TEXT));
+  private static List<@Nullable String> queryValues(
+      BackendConnection connection, String sql, List<String> parameters) throws IOException {
+    connection.applySettings(RoutineGraph.SETTINGS, List.of());
+    connection.sendBind(
+        new StatementTemplate(sql, List.of(), Versions.NONE, Access.READ, true),
+        0,
+        "",
+        BoundStatement.encodeBindings(
+            parameters.stream().map(Parameter::ofText).toList(), Formats.TEXT));
     connection.sendExecute("", 0);
     connection.sendSync();
-    List<Message> rows = new ArrayList<>();
-    connection.readResponse(rows::add);
-    return rows;
+    List<@Nullable String> values = new ArrayList<>();
+    connection.readResponse(row -> values.add(DataRows.decodeText(row, 0)));
+    return values;
   }
 }

@@ -9,13 +9,13 @@ import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.shard.backend.ParserMemory;
 import dev.lockstep.shard.backend.ServingAuthority;
-import dev.lockstep.shard.routine.DependencyQuery.Dependency;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.ReferencedNames;
+import dev.lockstep.sql.query.RoutineGraph;
 import dev.lockstep.sql.query.SessionStateCheck;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
@@ -187,7 +187,8 @@ public final class IndirectAccessGuard {
     ReferencedNames names = ReferencedNames.scanUtilityStatement(tokens);
     for (Token token : tokens.asList()) {
       if (tokens.get(0).isWord("do") && token.kind() == Token.Kind.STRING) {
-        names = addBody(names, "the DO block", token.value());
+        checkBody("the DO block", token.value());
+        names = names.addRoutineBody(TokenRange.tokenize(token.value()));
       }
     }
     int languageIndex = tokens.findKeywords("language") + 1;
@@ -233,28 +234,23 @@ public final class IndirectAccessGuard {
   /** Throws 0A000 if {@code statementNames} can reach a sharded table. */
   private Analysis checkNames(ReferencedNames statementNames, BackendConnection connection)
       throws IOException {
-    boolean selfContained = true;
-    ReferencedNames names = statementNames;
-    ReferencedNames checkedNames;
-    do {
-      checkedNames = names;
-      for (Dependency dependency :
-          DependencyQuery.findDependencies(connection, checkedNames, authority.getTableNames())) {
-        switch (dependency.kind()) {
-          case SHARDED_RELATION ->
-              throw SqlException.createUnsupported(
-                  "a routine or view of this statement references sharded "
-                      + dependency.description(),
-                  "It would see only one shard. Query the table in a separate statement.");
-          case OPAQUE_CODE -> throw createOpaqueCodeRefusal(dependency.description());
-          case SHARDED_SEQUENCE -> throw createSetvalRefusal();
-          case STRING_BODY, SETVAL_CALL ->
-              names = addBody(names, dependency.description(), dependency.body());
-          case USER_TRIGGER -> selfContained = false;
-          case NAMED_OBJECT -> selfContained &= !checkedNames.equals(statementNames);
-        }
+    RoutineGraph graph =
+        DependencyQuery.readGraph(connection, statementNames, authority.getTableNames());
+    boolean selfContained = !graph.namesUserObject();
+    for (RoutineGraph.Vertex vertex : graph.vertices()) {
+      switch (vertex.kind()) {
+        case SHARDED_RELATION ->
+            throw SqlException.createUnsupported(
+                "a routine or view of this statement references sharded " + vertex.description(),
+                "It would see only one shard. Query the table in a separate statement.");
+        case OPAQUE_CODE -> throw createOpaqueCodeRefusal(vertex.description());
+        case SHARDED_SEQUENCE -> throw createSetvalRefusal();
+        case STRING_BODY -> checkBody(vertex.description(), vertex.body());
+        case USER_TRIGGER -> selfContained = false;
+        default -> {}
       }
-    } while (!names.equals(checkedNames));
+    }
+    ReferencedNames names = graph.names();
     if (names.getNames(ReferencedNames.Kind.SET_SEQUENCE).contains("")) {
       throw createSetvalRefusal();
     }
@@ -271,13 +267,12 @@ public final class IndirectAccessGuard {
         || (words.contains("create") && words.contains("replace"));
   }
 
-  private static ReferencedNames addBody(ReferencedNames names, String description, String body) {
+  private static void checkBody(String description, String body) {
     SessionStateCheck.checkNoSeedAssignment(body);
     TokenRange tokens = TokenRange.tokenize(body);
     if (tokens.containsIndex(index -> isDynamicSql(tokens, index))) {
       throw createOpaqueCodeRefusal(description);
     }
-    return names.addRoutineBody(tokens);
   }
 
   /** The keyword also occurs in GRANT EXECUTE ON and in a trigger's EXECUTE FUNCTION name(). */

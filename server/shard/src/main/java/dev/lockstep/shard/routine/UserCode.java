@@ -2,9 +2,9 @@ package dev.lockstep.shard.routine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.query.RoutineGraph;
 import dev.lockstep.sql.query.TriggerEffects;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Message;
@@ -81,7 +81,7 @@ public final class UserCode {
         WHERE tgparentid = 0 AND NOT tgisinternal AND nspname = 'lockstep_t' || table_id
           AND pronamespace IN (SELECT oid FROM namespace WHERE is_client)
       """
-          .replace("{libraries}", RoutineRole.TABLE_FREE_LIBRARIES);
+          .replace("{libraries}", RoutineGraph.TABLE_FREE_LIBRARIES);
 
   private final long epoch;
   private final long readNanos = System.nanoTime();

@@ -156,8 +156,16 @@ class ShardDiskLossTest extends LoadedClusterTestBase {
           .atMost(LoadedCluster.TIMEOUT)
           .until(
               () ->
-                  !cluster.getConnection().metadata().query(new Query.GetTimeline()).isRepairPending(id)
-                      || cluster.runCli("cluster", "accept-data-loss", Integer.toString(id), "--confirm").exitCode() == 0);
+                  !cluster
+                          .getConnection()
+                          .metadata()
+                          .query(new Query.GetTimeline())
+                          .isRepairPending(id)
+                      || cluster
+                              .runCli(
+                                  "cluster", "accept-data-loss", Integer.toString(id), "--confirm")
+                              .exitCode()
+                          == 0);
     }
   }
 

@@ -7,6 +7,9 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.ReferencedNames;
+import dev.lockstep.sql.query.RoutineGraph;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -14,32 +17,29 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * The user-defined functions that some expressions can call, directly or through each other.
- * PostgreSQL records no dependency of a body, so they are found by their names and those of their
- * operators and cast types, which may overestimate.
+ * The user-defined functions that some expressions can call, according to their {@link
+ * RoutineGraph}.
  */
 record UserRoutines(List<Routine> routines) {
   record Routine(String signature, String definition, long hash, String volatility) {}
 
+  /** The graph ignores schemas, so this omits one that neither the code nor the path names. */
   private static final String QUERY =
       """
-      WITH RECURSIVE routine(oid, code) AS (
-        SELECT 0::oid, ?::text COLLATE "C"
-        UNION SELECT p.oid, pg_get_functiondef(p.oid)
-        FROM routine, LATERAL (
-            SELECT named.oid FROM regexp_matches(code, '(?:"((?:[^"]|"")+)"|([\\w$]+))\\s*[(]', 'g') name,
-              pg_proc named JOIN pg_namespace n ON n.oid = pronamespace
-            WHERE proname = coalesce(replace(name[1], '""', '"'), lower(name[2]))::name
-              AND strpos(concat('public ', code, current_setting(?, true)), nspname) > 0
-            UNION SELECT oprcode FROM pg_operator o WHERE routine.oid <> 0 AND o.oid >= 16384 AND strpos(code, oprname) > 0
-            UNION SELECT castfunc FROM pg_cast JOIN pg_type t ON t.oid IN (castsource, casttarget)
-            WHERE routine.oid <> 0 AND t.oid >= 16384 AND strpos(lower(code), lower(typname)) > 0) callee(oid)
-          JOIN pg_proc p ON p.oid = callee.oid JOIN pg_language l ON l.oid = prolang
-        WHERE p.oid >= 16384 AND prokind = 'f' AND lanname NOT IN ('c', 'internal'))
+      WITH routine AS MATERIALIZED (
+        SELECT p.*, nspname, pg_get_functiondef(p.oid) AS code FROM pg_proc p
+          JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace
+        WHERE p.oid = ANY (?::oid[]) AND prokind = 'f' AND lanname NOT IN ('c', 'internal'))
       SELECT format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)), code,
         hashtextextended(code, 0), provolatile::text
-      FROM routine JOIN pg_proc USING (oid) ORDER BY 1
+      FROM routine r WHERE strpos(concat('public ', ?::text, current_setting(?, true),
+        (SELECT string_agg(code, ' ') FROM routine WHERE nspname <> r.nspname)), nspname) > 0
+        OR EXISTS (SELECT FROM pg_depend WHERE (refclassid, refobjid) = ('pg_proc'::regclass, r.oid)
+          AND classid IN ('pg_operator'::regclass, 'pg_cast'::regclass))
+      ORDER BY 1
       """;
+
+  private static final Pattern PARAMETER = Pattern.compile("\\$([0-9]+)");
 
   private static final String QUERY_CALLS_OF_VIEW =
       """
@@ -59,17 +59,42 @@ record UserRoutines(List<Routine> routines) {
       Pattern.compile("('[^']*')|--[^\\n]*|/\\*.*?\\*/", Pattern.DOTALL);
 
   static UserRoutines readRoutines(Connection connection, String expressions) throws SQLException {
+    if (!expressions.contains("(")) {
+      return new UserRoutines(List.of());
+    }
+    RoutineGraph graph =
+        RoutineGraph.readGraph(
+            ReferencedNames.scanCalls(TokenRange.tokenize(expressions)),
+            List.of(),
+            true,
+            (sql, parameters) -> queryValues(connection, sql, parameters));
     return new UserRoutines(
-        expressions.contains("(")
-            ? Jdbc.queryList(
-                connection,
-                QUERY,
-                row ->
-                    new Routine(
-                        row.getString(1), row.getString(2), row.getLong(3), row.getString(4)),
-                expressions,
-                ClientSearchPath.SAVED_SETTING)
-            : List.of());
+        Jdbc.queryList(
+            connection,
+            QUERY,
+            row ->
+                new Routine(row.getString(1), row.getString(2), row.getLong(3), row.getString(4)),
+            Sql.formatArray(
+                graph
+                    .streamVertices(RoutineGraph.Kind.ROUTINE)
+                    .map(RoutineGraph.Vertex::body)
+                    .toList()),
+            expressions,
+            ClientSearchPath.SAVED_SETTING));
+  }
+
+  /** JDBC has no numbered parameters. */
+  private static List<String> queryValues(
+      Connection connection, String sql, List<String> parameters) throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        PARAMETER.matcher(sql).replaceAll("?::text"),
+        row -> row.getString(1),
+        PARAMETER
+            .matcher(sql)
+            .results()
+            .map(number -> parameters.get(Integer.parseInt(number.group(1)) - 1))
+            .toArray());
   }
 
   /**
