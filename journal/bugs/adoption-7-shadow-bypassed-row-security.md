@@ -20,3 +20,5 @@
   transaction, or the dump must skip the table. A role like the agent's could neither create an event trigger nor add the table to `plpgsql`, as a
   member that dumps skip. Failing those backups during every copy was judged worse than the gap.
 - **Cost:** One catalog query for each log, and two per second during a copy. Writers can wait 40 ms for each attempt to lock a log.
+
+**Closed later:** the copy has [row security from its creation](../shadow-row-security.md). See [wrong answers by cause](../wrong-answers.md).

@@ -10,3 +10,5 @@ row out of the batch would have limited a hot row with an `updated_at` column to
 Rows are compared by a hash of their key's text, which ignores case, leading zeros and punctuation. Other spellings of one key, and updates of the key, remain open.
 
 **plain-operator.** Open, without a test. See [plain transactions](../plain-transactions.md). The same window was closed for views; two trials with an operator lost nothing.
+
+**Closed later:** a write with a key that is not canonical counts as one with an unknown key (`BatchKeyTest`), and a function cannot create an operator (`ShardIsolationTest`). See [wrong answers by cause](../wrong-answers.md).

@@ -15,3 +15,5 @@
 - **Test:** The last queries of `catalog.sql`, in `CatalogDifferentialTest`. `AdoptedCatalogTest.readsTheCommentOfAPartitionThatAColumnNames`
   shows the missing comment, and is expected to fail.
 - **Cost:** One more round trip to shard 0 for each such call.
+
+**Closed later:** the comment functions receive the virtual OID, and that test passes. See [wrong answers by cause](../wrong-answers.md).

@@ -1,4 +1,4 @@
-# clients5-12: `IF EXISTS` skips the index of a partition outside shard 0 (open)
+# clients5-12: `IF EXISTS` skips the index of a partition outside shard 0
 
 - **Found by:** A model tester of the clients, in a comparison with PostgreSQL.
 - **Symptom:** `ALTER INDEX IF EXISTS events_1_pkey RENAME …` succeeds and does nothing. So does `DROP INDEX IF EXISTS`, which PostgreSQL refuses for such an index.
@@ -7,3 +7,5 @@
   use `IF EXISTS`. A lookup would make every such statement depend on all shards.
 - **Way around:** Name the parent's index.
 - **Test:** `SchemaStatementTest.renamesOrRefusesAnExistingIndexOfAPartition` is expected to fail.
+
+**Closed later:** it gets 0A000 after a lookup on the shards that can have the name (`refusesDdlOnAnExistingIndexOfAPartition`). See [wrong answers by cause](../wrong-answers.md).

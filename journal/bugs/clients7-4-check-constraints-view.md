@@ -9,3 +9,5 @@
   `column_udt_usage` and `column_column_usage`. Each needs a copy of a definition that differs between versions.
   `listsTheNotNullConstraintsOfAShardedTable` is expected to fail. `information_schema.columns` has these facts.
 - **Limit:** The view has one row for each constraint, as in PostgreSQL 15. PostgreSQL 18 repeats it for each partition.
+
+**Closed later:** these views are refused, and the added rows are gone (`refusesAViewThatWouldOmitShardedTables`). See [wrong answers by cause](../wrong-answers.md).

@@ -23,3 +23,5 @@ is expected to fail.
 **It was narrowed again** when a transaction's partition creations and drops became one catalog command. Its writes commit right after that command,
 without waiting for the stalled shard, so the shards differ only during that commit. A transaction that also creates a sharded table still
 has the drop as a step of its own, and the test now uses that form.
+
+**Later:** the writes commit before the wait for the last drop, which also closes core5-6. Those tests pass. See [wrong answers by cause](../wrong-answers.md).

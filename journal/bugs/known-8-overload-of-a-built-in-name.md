@@ -23,3 +23,5 @@ runs on a shard of the write (`RouterTest.findsOverloadsOnAShardOfTheWrite`).
 
 **Test.** `known/built_in_name_overload.py`, also with `--adopted`; `sql/merge_changes_values.py` for `min(citext)`;
 `QueryDifferentialTest.distinguishesAnOverloadWithTheTypeOfAnAggregate`.
+
+**Closed later:** the search runs in a transaction that has shared DDL (`refusesAVolatileOverloadOfItsOwnTransactionInASubquery`). See [wrong answers by cause](../wrong-answers.md).

@@ -21,3 +21,5 @@
 
 **Cost.** `setval` on a sharded sequence needs a metadata quorum. A new RPC, `GetResidueClass`. The manifest has the optional field
 `hasExactPositions`; without it, a restore scans each table that owns a sequence.
+
+**Closed later:** the agent checks every call of `setval` that a statement can reach (`refusesSetvalThatAViewOrTriggerReaches`). See [wrong answers by cause](../wrong-answers.md).

@@ -21,3 +21,5 @@ Drawing on another shard has the same effects, and so would COPY. Keeping both o
 **Cost.** Those statements need shard 0, take one more transaction per batch, and use only its share of the sequence's range.
 
 **Test.** `sql/serial_values_out_of_order.py`, which sends SQLAlchemy's statement.
+
+**Closed later** as a documented difference; `--open-cases` is deleted. See [wrong answers by cause](../wrong-answers.md).

@@ -22,3 +22,5 @@ Internal schemas show in `pg_proc`, `current_schemas` and `TG_TABLE_SCHEMA`.
 **Cost.** `reltuples` of a table needs its shards, and a name like a partition's index needs shard 0. One refusal.
 
 **Test.** `sql/catalog_omits_other_shards.py`, `QueryDifferentialTest.resolvesARegclassParameterByTheSearchPath`.
+
+**Closed later:** the statistics of the table itself are a documented difference. See [wrong answers by cause](../wrong-answers.md).

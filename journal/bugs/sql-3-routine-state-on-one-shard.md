@@ -45,3 +45,5 @@ an unpartitioned relation would add a round trip to each.
 **Cost.** Four refusals. A statement that calls a routine costs one indexed catalog query per nesting level, cached for the transaction.
 The follower's query, which scans the routines, runs after each call on shard 0 that has not committed yet, and elsewhere if the routine can change
 the state. Not measured.
+
+**Later:** Lockstep's own servers deny advisory locks outside shard 0 by privilege. See [wrong answers by cause](../wrong-answers.md).

@@ -1,4 +1,4 @@
-# sql7-1, -4: more merges that miss the DDL of their transaction (partly open)
+# sql7-1, -4: more merges that miss the DDL of their transaction
 
 - **Found by:** A model tester of the fix of [clients7-1](clients7-1-clients7-3-merges-in-the-transaction-of-the-client.md).
 - **Symptoms:** A merge through temporary tables called the old body of a replaced overload such as `round(float8, int)`, or of `f` in `(x).f`,
@@ -12,3 +12,5 @@
   `mergesWithAReplacedRoutineBehindFieldNotation` is expected to fail.
 - **Open, -4, not attempted:** Counting creations would refuse large merges that work now, and the error has no effect. Commit the DDL first.
   `mergesWithADomainThatItsTransactionHasCreated` is expected to fail.
+
+**Closed later:** after any shared DDL, a merge that names a user-defined object stays in the session. Both tests pass. See [wrong answers by cause](../wrong-answers.md).

@@ -12,3 +12,5 @@ A model tester of the fix of [clients7-2](clients7-2-oids-of-statistics-views.md
 - **Open, -3, not attempted:** `pg_partition_root` is NULL for another shard's partition, because it receives a virtual OID. For `relid` it had
   worked only where the shards' OIDs happened to be equal. Query `pg_inherits`. `findsTheRootOfEachPartition` is expected to fail.
 - **Cost:** None.
+
+**Later:** `pg_partition_root` resolves a virtual OID, which closes sql7-3. See [wrong answers by cause](../wrong-answers.md).

@@ -459,15 +459,6 @@ class QueryDifferentialTest {
             + " tablename ~ '^samples_'",
         "SELECT relname, attname FROM pg_stats JOIN pg_class ON relname = tablename WHERE relname ="
             + " 'samples_1'");
-    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
-      expectFailure(
-          "sql-13: the pg_stats of a sharded table itself describe the rows of shard 0",
-          AssertionError.class,
-          () ->
-              session.assertSameResult(
-                  "SELECT histogram_bounds::text FROM pg_stats WHERE tablename = 'samples' AND"
-                      + " attname = 'id'"));
-    }
   }
 
   @Test

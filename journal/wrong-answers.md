@@ -1,0 +1,58 @@
+# Wrong answers by cause
+
+**Problem.** The known issues had 20 rows of wrong answers and leaks. Each earlier fix of one case was followed by finds beside it. The aims were to end
+every row as PostgreSQL's answer or a refusal, and to leave less code in the gateway's DDL handling, the routine analyses and the catalog emulation.
+
+**Result.** 10 rows are gone, 4 are narrower and 6 are unchanged. **The code has grown**, so the second aim is missed.
+
+| Lines, with imports and comments | `db3fff21` | Before, `2b4cb6be` | After |
+|---|--:|--:|--:|
+| `gateway.schema`, and the gateway's classes for the DDL of a transaction | 4,020 | 4,673 | 4,766 |
+| Routine analyses and their guards | 1,713 | 1,720 | 1,891 |
+| `sql.catalog` | 3,300 | 3,354 | 3,365 |
+
+The first growth is the vote before a drop and the migrations of several tables, which brought the pure `MigrationPlanner`. The guess that the emulation had
+much untested code was wrong: the differential tests cover `pg_stats`, row types, sequences and computed names, so only the rows of `check_constraints` could go.
+
+## Rules that closed rows
+
+| Rule | Rows | Cost |
+|---|---|---|
+| A copy has [row security from its creation](shadow-row-security.md). | adoption-7 | `pg_dump` by some roles fails during a copy. |
+| Clients lack `EXECUTE` on the advisory locks outside shard 0. | The locks of sql-3, on Lockstep's own servers | A trigger that takes one fails its write there. gateway4-1 had forbidden that, but the lock excluded nobody on another shard. |
+| The agent checks each `setval` that it can reach, in place of the gateway. | sql-18 | An adopted table with such a trigger cannot be written through a gateway. |
+| After shared DDL, a query that names any user-defined object uses the client's session. | sql7-1, sql7-4, known-8 | One catalog query for each merge of such a transaction |
+| `information_schema` has a list of supported views. | clients7-4 | `check_constraints` is refused also for unpartitioned tables, once a sharded one exists. |
+| Every constraint of another shard has a virtual OID, and so does the argument of a comment function. | clients7-5, clients4-5, sql7-3 | Over 128 constraints on a partition are refused. |
+| A transaction's writes commit before the wait for its last drop. | core5-6, most of commit7-1 | None |
+| A shard whose repair has failed admits no client. | Most of operator3-6 | The last resort needs `--admit-unrepaired` if no repair can succeed. |
+| Only a canonical key identifies a row in a batch. | batch-time | Other writes that return a stored time run one per batch and table. |
+| Only `DO` and `CALL` can create an operator. | plain-operator | None |
+| Index DDL looks an absent name up on the shards that can have it. | clients5-12 | It needs those shards; for an adopted table, all of them. |
+
+**Failed first.** Keeping every merge in the session after shared DDL refused a large query of built-in functions, which a test protects. A query reaches
+user-defined code only through a name, an operator or a cast, so a test of those roots is sufficient.
+
+## One routine graph
+
+`RoutineGraph` has the edges of the adopted servers' check, which were the most complete. `UsedObjects` and `UserRoutines` now use it instead of their own
+recursive queries. That saved no lines: each keeps a query for its roots or its results. `RoutineEffects` keeps its lookup by name, because it runs in every
+transaction that calls a routine. For one SQL function, the graph took 2.9 ms and that lookup 0.24 ms (planning and execution on PostgreSQL 15, the fastest
+of 30 prepared executions, on a saturated machine).
+
+## What remains
+
+None of these was built.
+
+| Row | What stands in the way |
+|---|---|
+| The settings of sql-3 | No privilege covers `SET LOCAL`. The agent would have to cache a graph for each statement and signal its effects, and a computed name could still not be read. |
+| The locks of sql-3 on adopted servers | Lockstep can revoke nothing there. The graph would refuse every write of a table with such a trigger. |
+| commit7-1 | A plain `INSERT` and a batch would have to wait for a prepared transaction with DDL, which a change can delay for hours. |
+| operator3-6 | A primary must start without a quorum, so the pending repair would have to be part of its placement. |
+| early-types | Its only alternative is the refusal that failed an ordinary migration. |
+| clients5-6, sql-14, clients-10, sql7-2 | The refusal would hit common forms: a `DO` block that reads `information_schema`, a cast of text to a time, `RESTART` in a migration, and `relid::regclass`. |
+| snapshot-imports, operator4-4, operator4-7 | Their files in `bugs/` show that the server, or the old backup, lacks the information. |
+
+The DDL of shared objects is still not recorded in the metadata, so `SharedObjectRepair` and `SchemaCopier` remain. Both are needed in any case for the
+objects that 0.2.0 has created, until a snapshot of those is recorded too.
