@@ -102,7 +102,7 @@ class WindowAndNotificationTest {
   void notificationsOutlastAFailingReceiverTheChangeAndATakeover() throws Exception {
     fixture.createTable("notified", 3, 100);
     HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/secret", this::receiveMessage);
     server.start();
     try {
