@@ -148,9 +148,10 @@ public record ClusterConnection(
       } catch (SQLException | IllegalStateException failure) {
         deadline =
             Objects.requireNonNullElse(deadline, System.nanoTime() + FAILOVER_TIMEOUT.toNanos());
+        // 55000 comes from a WAL function on a server that is not yet, or no longer, the primary.
         boolean isQueryError =
             failure instanceof SQLException error
-                && !String.valueOf(error.getSQLState()).matches("08...|57P0.");
+                && !String.valueOf(error.getSQLState()).matches("08...|57P0.|55000");
         if (isQueryError || System.nanoTime() - deadline > 0) {
           throw failure;
         }

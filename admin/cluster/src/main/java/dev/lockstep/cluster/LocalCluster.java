@@ -21,6 +21,9 @@ public record LocalCluster(ClusterConnection connection) {
   /** The weight of 15 ordinary sessions. */
   private static final String SHARED_NODE_NICE_VALUE = "-12";
 
+  /** With fewer shard nodes, the other nodes' weight would exceed that of all shards together. */
+  private static final int MAX_UNWEIGHTED_SHARD_COUNT = 30;
+
   public List<LocalNode> getNodes() {
     return connection.config().nodes().stream()
         .map(node -> connection.getLocalNode(node.name()))
@@ -102,7 +105,7 @@ public record LocalCluster(ClusterConnection connection) {
 
   private boolean isOversubscribed() {
     return connection.config().getNodes(NodeRole.SHARD).size()
-        > Runtime.getRuntime().availableProcessors();
+        > Math.max(MAX_UNWEIGHTED_SHARD_COUNT, Runtime.getRuntime().availableProcessors());
   }
 
   /**
