@@ -35,10 +35,19 @@ class RepackTest {
   private Connection oldSnapshot;
 
   @Test
-  void repackRemovesBloatUnderWritesWithOneCopyAtATime() throws Exception {
+  void repackRemovesBloat() throws Exception {
     table = TableFixture.createStandardTable(POSTGRES, 150_000);
     table.executeOnBoth("DELETE FROM t WHERE id > 3000 AND id % 50 <> 0");
     long bloatedBytes = table.queryNumber(QUERY_BYTES);
+
+    commitAndCompare(startRepack());
+
+    assertThat(table.queryNumber(QUERY_BYTES)).isLessThan(bloatedBytes / 3);
+  }
+
+  @Test
+  void repackKeepsConcurrentWritesWithOneCopyAtATime() throws Exception {
+    table = TableFixture.createStandardTable(POSTGRES, 60_000);
     List<String> oids = table.queryValues(QUERY_OIDS);
     ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, 3_000);
 
@@ -55,7 +64,6 @@ class RepackTest {
     commitAndCompare(repack);
     assertThat(maxCopyCount).hasValue(1);
     assertThat(table.queryValues(QUERY_OIDS)).hasSize(3).doesNotContainAnyElementsOf(oids);
-    assertThat(table.queryNumber(QUERY_BYTES)).isLessThan(bloatedBytes / 3);
   }
 
   @ParameterizedTest
@@ -147,7 +155,7 @@ class RepackTest {
     String creation = "CREATE TABLE p3 PARTITION OF t FOR VALUES FROM (3) TO (4)";
     repack.addPartition(
         "p3", connection -> Jdbc.execute(connection, table.duplicateStatement(creation)));
-    // The partitions have the same size, so p0 is the first.
+
     for (String name : List.of("p1", "p0")) {
       repack.dropPartition(
           name,
@@ -201,8 +209,9 @@ class RepackTest {
     table.abortAndCompare(repack);
   }
 
-  /** Returns while the first partition is copied slowly, or while its swap awaits a snapshot. */
+  /** Returns while p0, the smallest partition, is copied slowly or its swap awaits a snapshot. */
   private ChangeExecution startDelayedRepack(boolean isMirrored) throws Exception {
+    table.executeOnBoth("INSERT INTO t SELECT 1 + i % 2, -i FROM generate_series(1, 10000) i");
     oldSnapshot = table.openTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT");
     ChangeExecution repack = beginRepack();
     repack.setControls(new ChangeControls(false, isMirrored ? 0 : 1, false));

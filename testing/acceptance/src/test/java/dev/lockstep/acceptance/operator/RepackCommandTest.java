@@ -49,6 +49,9 @@ class RepackCommandTest extends RelocationTestBase {
     fixture.runCli(0, "throttle", "bloated", "--max-rows-per-second=0");
 
     fixture.runCli(0, "repack", "bloated", "--id=bloated");
+    // The return to the preferred primary would otherwise end a transaction of a later test.
+    POLLING.until(() -> primary.equals(readPrimary()));
+    fixture.cluster().awaitReplicasCaughtUp(Duration.ofMinutes(2));
     waitUntilVerified("bloated");
     POLLING
         .ignoreExceptions()
