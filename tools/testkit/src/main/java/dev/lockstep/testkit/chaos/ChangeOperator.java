@@ -15,6 +15,7 @@ import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Relocation;
+import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.SqlException;
@@ -43,9 +44,13 @@ final class ChangeOperator {
   private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(10);
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final int MAX_CANCEL_DELAY_MILLIS = 2_000;
+  private static final int MAX_RETENTION_MILLIS = 5_000;
 
   /** One in this many changes builds the busiest shard's partitions on other shards. */
   private static final int RELOCATION_PERIOD = 3;
+
+  /** One in this many changes is retained. */
+  private static final int RETENTION_PERIOD = 7;
 
   private static final List<Scenario> SCENARIOS =
       List.of(
@@ -78,7 +83,9 @@ final class ChangeOperator {
 
   private record Submission(long number, Scenario scenario) {
     String getId() {
-      return ChangeReply.formatId(number);
+      return scenario.isReverse()
+          ? Retention.getReverseId(ChangeReply.formatId(number - 1))
+          : ChangeReply.formatId(number);
     }
   }
 
@@ -117,6 +124,9 @@ final class ChangeOperator {
   /** Runs a random change, and then asks again for the outcome of a random earlier one. */
   void runRandomChange() throws InterruptedException {
     Scenario scenario = SCENARIOS.get(random.nextInt(SCENARIOS.size()));
+    if (nextNumber % RETENTION_PERIOD == RETENTION_PERIOD - 1) {
+      scenario = Scenario.RETAINED;
+    }
     runChange(scenario == Scenario.MOVE && shardCount == 1 ? Scenario.REWRITE : scenario);
     waitForOutcome(accepted.get((int) (random.nextDouble() * accepted.size())));
   }
@@ -146,7 +156,30 @@ final class ChangeOperator {
       }
       sendControl(change, new ChangeCommand.Cutover(change.getId(), System.currentTimeMillis()));
     }
-    return finishChange(change).state();
+    long previousNumber = committedNumber;
+    State state = finishChange(change).state();
+    if (scenario == Scenario.RETAINED && state == State.COMMITTED) {
+      endRetention(previousNumber);
+    }
+    return state;
+  }
+
+  /** Reverts the last change after further writes, or cancels its retention. */
+  private void endRetention(long previousNumber) throws InterruptedException {
+    Thread.sleep(random.nextInt(MAX_RETENTION_MILLIS));
+    boolean reverts = random.nextInt(4) > 0;
+    var reverse =
+        new Submission(nextNumber++, reverts ? Scenario.REVERT : Scenario.RETENTION_CANCELLED);
+    accepted.add(reverse);
+    long nowMillis = System.currentTimeMillis();
+    sendControl(
+        reverse,
+        reverts
+            ? new ChangeCommand.Cutover(reverse.getId(), nowMillis)
+            : new ChangeCommand.Cancel(reverse.getId(), "cancelled", nowMillis));
+    if (finishChange(reverse).state() == State.COMMITTED) {
+      committedNumber = previousNumber;
+    }
   }
 
   /**
@@ -252,11 +285,12 @@ final class ChangeOperator {
         new ChangeRequest(
             change.getId(),
             ChaosTable.formatChangeSql(change.number(), committedNumber, change.scenario()),
-            Map.of(),
+            change.scenario() == Scenario.RETAINED ? Map.of(Retention.SETTING, "1 day") : Map.of(),
             options,
             shardCount > 1
                     && random.nextInt(RELOCATION_PERIOD) == 0
                     && options.strategy() != Strategy.IN_PLACE
+                    && change.scenario() != Scenario.RETAINED
                 ? Relocation.ALWAYS
                 : Relocation.AUTO),
         () -> {});

@@ -108,8 +108,8 @@ final class ChaosTable {
           case REWRITE, POSTPONED -> generated;
           case INVALID -> "DEFAULT " + number + ", ADD CHECK (id <> 0)";
           case NO_REWRITE, CANCELLED, COMPETING -> constant;
-          case SHARD_LOST, VOTE_LOST -> number % 2 == 0 ? generated : constant;
-          case MOVE, REPACK ->
+          case RETAINED, SHARD_LOST, VOTE_LOST -> number % 2 == 0 ? generated : constant;
+          case MOVE, REPACK, REVERT, RETENTION_CANCELLED ->
               throw new IllegalArgumentException("scenario " + scenario + " has no statements");
         };
     return StatementSplitter.splitStatements(

@@ -2,6 +2,7 @@ package dev.lockstep.testkit.history;
 
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.ChangeGroup;
+import dev.lockstep.core.model.Retention;
 import java.util.List;
 
 /**
@@ -38,6 +39,12 @@ public record ChangeReply(
     MOVE,
     /** Rebuilds the table or one partition, and leaves the schema as it is. */
     REPACK,
+    /** Like REWRITE or NO_REWRITE, with a retention. The next number is that of its reverse. */
+    RETAINED,
+    /** Requests the revert of the previous change, which returns to the marker before that. */
+    REVERT,
+    /** Cancels the reverse of the previous change. */
+    RETENTION_CANCELLED,
     /** Postpones the cutover, and removes a shard until the change has ended. */
     SHARD_LOST,
     /** As SHARD_LOST, but requests the cutover before the coordinator has noticed the loss. */
@@ -45,6 +52,10 @@ public record ChangeReply(
 
     public boolean altersSchema() {
       return this != MOVE && this != REPACK;
+    }
+
+    public boolean isReverse() {
+      return this == REVERT || this == RETENTION_CANCELLED;
     }
 
     public boolean losesShard() {
@@ -63,7 +74,10 @@ public record ChangeReply(
 
   /** Returns the ids under which the shards know the change. */
   public List<String> listMemberIds() {
-    return ChangeGroup.createChangeIds(formatId(number), Math.max(tableCount, 1));
+    List<String> ids =
+        ChangeGroup.createChangeIds(
+            formatId(scenario.isReverse() ? number - 1 : number), Math.max(tableCount, 1));
+    return scenario.isReverse() ? ids.stream().map(Retention::getReverseId).toList() : ids;
   }
 
   public static String formatId(long number) {

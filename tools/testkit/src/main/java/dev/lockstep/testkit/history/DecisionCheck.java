@@ -197,6 +197,8 @@ record DecisionCheck(History history, List<Violation> violations) {
     if (outcome.state() == State.COMMITTED) {
       if (outcome.scenario() == Scenario.INVALID) {
         violations.add(new Violation("P1", "a change that a row violates committed: " + outcome));
+      } else if (outcome.scenario() == Scenario.RETENTION_CANCELLED) {
+        violations.add(new Violation("P1", "a change was reverted without a request: " + outcome));
       } else if (outcome.scenario().losesShard()) {
         violations.add(new Violation("P1", "a change committed without a shard: " + outcome));
       }
@@ -206,15 +208,23 @@ record DecisionCheck(History history, List<Violation> violations) {
     boolean intended =
         switch (outcome.scenario()) {
           case INVALID -> reason.contains("check constraint");
-          case CANCELLED -> reason.contains("cancelled");
+          case CANCELLED, RETENTION_CANCELLED -> reason.contains("cancelled");
           case COMPETING -> reason.startsWith(SqlState.OBJECT_IN_USE);
-          case REWRITE, NO_REWRITE, POSTPONED, MOVE, REPACK, SHARD_LOST, VOTE_LOST -> false;
+          case REWRITE,
+              NO_REWRITE,
+              RETAINED,
+              REVERT,
+              POSTPONED,
+              MOVE,
+              REPACK,
+              SHARD_LOST,
+              VOTE_LOST ->
+              false;
         };
     boolean interrupted = outcome.isInterruptedVoteTimeout() && hasQuorumLossBefore(outcome);
-    if (!intended
-        && !interrupted
-        && !isCausedByFullDisk(outcome)
-        && !FAULT_REASON.matcher(reason).find()) {
+    boolean timedOut =
+        !outcome.scenario().isReverse() && (interrupted || FAULT_REASON.matcher(reason).find());
+    if (!intended && !timedOut && !isCausedByFullDisk(outcome)) {
       violations.add(new Violation("P9", "a change failed without a documented cause: " + outcome));
     }
   }

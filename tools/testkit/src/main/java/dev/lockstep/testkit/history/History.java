@@ -1,5 +1,6 @@
 package dev.lockstep.testkit.history;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -61,6 +62,18 @@ public record History(
 
   List<ChangeReply> listSchemaCommits() {
     return listCommits().stream().filter(reply -> reply.scenario().altersSchema()).toList();
+  }
+
+  /** Returns the marker of the initial schema, and then that after each of the schema commits. */
+  List<Long> listMarkers() {
+    List<Long> markers = new ArrayList<>(List.of(0L));
+    for (ChangeReply commit : listSchemaCommits()) {
+      markers.add(
+          commit.scenario().isReverse()
+              ? markers.get(Math.max(0, markers.size() - 2))
+              : commit.number());
+    }
+    return markers;
   }
 
   List<ChangeReply> listCommits() {

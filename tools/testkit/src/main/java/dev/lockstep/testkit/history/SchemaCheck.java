@@ -1,25 +1,35 @@
 package dev.lockstep.testkit.history;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** P1 and P2: the schemas that clients saw. The initial schema has the marker 0. */
 record SchemaCheck(History history, List<Violation> violations) {
   void checkSchemas() {
-    Set<Long> committed = new HashSet<>(Set.of(0L));
-    NavigableMap<Long, Long> minimumByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+    List<Long> markers = history.listMarkers();
+    NavigableMap<Long, Integer> minimumByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
+    List<Long> earliestNanos = new ArrayList<>(List.of(Long.MIN_VALUE));
+    Map<Long, List<ChangeReply>> replies = history.groupReplies();
     for (ChangeReply commit : history.listSchemaCommits()) {
-      committed.add(commit.number());
-      minimumByTime.put(commit.interval().endNanos(), commit.number());
+      minimumByTime.put(commit.interval().endNanos(), earliestNanos.size());
+      // Before its request, the marker of a revert is that of an old schema.
+      earliestNanos.add(
+          commit.scenario().isReverse()
+              ? requireNonNull(replies.get(commit.number())).getFirst().interval().startNanos()
+              : Long.MIN_VALUE);
     }
-    Map<Integer, Long> newestByConnection = new HashMap<>();
+    Map<Integer, Integer> newestByConnection = new HashMap<>();
     List<Operation> operations =
         history.operations().stream()
             .filter(operation -> !operation.markers().isEmpty())
@@ -27,21 +37,35 @@ record SchemaCheck(History history, List<Violation> violations) {
             .toList();
     for (Operation operation : operations) {
       long oldest = Collections.min(operation.markers());
-      long minimum = minimumByTime.lowerEntry(operation.interval().startNanos()).getValue();
-      if (oldest < minimum) {
+      int minimum = minimumByTime.lowerEntry(operation.interval().startNanos()).getValue();
+      int newest = newestByConnection.getOrDefault(operation.connectionId(), 0);
+      // The indexes of the schemas that the operation can have seen.
+      NavigableSet<Integer> candidates = new TreeSet<>();
+      for (int index = 0; index < markers.size(); index++) {
+        if (markers.get(index) == oldest
+            && earliestNanos.get(index) <= operation.interval().endNanos()) {
+          candidates.add(index);
+        }
+      }
+      if (!markers.containsAll(operation.markers())) {
+        addViolation("P1", "the schema of a change that did not commit was seen", operation);
+      } else if (candidates.last() < minimum) {
         addViolation(
             "P1",
-            "an old schema was seen after change " + minimum + " was reported COMMITTED",
+            "an old schema was seen after that with marker "
+                + markers.get(minimum)
+                + " was reported COMMITTED",
             operation);
-      }
-      if (!committed.containsAll(operation.markers())) {
-        addViolation("P1", "the schema of a change that did not commit was seen", operation);
       }
       if (operation.markers().size() > 1) {
         addViolation("P2", "one operation saw several schemas", operation);
       }
-      if (newestByConnection.merge(operation.connectionId(), oldest, Math::max) > oldest) {
+      if (!candidates.isEmpty() && candidates.last() < newest) {
         addViolation("P2", "a connection returned to an older schema", operation);
+      } else if (!candidates.isEmpty()) {
+        newestByConnection.put(
+            operation.connectionId(),
+            requireNonNullElse(candidates.ceiling(Math.max(minimum, newest)), candidates.last()));
       }
     }
   }

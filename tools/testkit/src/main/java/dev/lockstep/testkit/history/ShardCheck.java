@@ -36,8 +36,7 @@ record ShardCheck(History history, List<Violation> violations) {
   }
 
   private void checkFinalSchema(ShardContents shard, List<Long> committed) {
-    long newest =
-        history.listSchemaCommits().stream().mapToLong(ChangeReply::number).max().orElse(0);
+    long newest = history.listMarkers().getLast();
     if (shard.markers().stream().anyMatch(marker -> marker != newest)
         || !shard.indexes().equals(List.of(ShardContents.formatIndexName(newest)))) {
       addViolation(

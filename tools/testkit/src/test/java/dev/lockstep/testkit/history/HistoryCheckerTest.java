@@ -69,6 +69,29 @@ class HistoryCheckerTest {
     assertViolatedPromises("P1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"35, 0, P1", "42, 0, ''", "42, 3, ''", "51, 0, ''", "51, 3, P1", "51, 1, P1"})
+  void oldMarkerReturnsOnlyWithARevert(int second, long marker, String violatedPromise) {
+    history.replies.removeIf(reply -> reply.number() == 1);
+    history.steps.removeIf(step -> step.changeId().equals("chaos-1"));
+    history
+        .addReply(3, 32, State.COMMITTED, Scenario.RETAINED, true)
+        .addReply(4, 41, State.RUNNING, Scenario.REVERT, false)
+        .addReply(4, 50, State.COMMITTED, Scenario.REVERT, true)
+        .addRead(second, 10, marker)
+        .addSteps(3, 2, "Begin", "Prepare", "Commit");
+    for (String step : List.of("Begin", "Prepare", "Commit")) {
+      history.steps.add(new ShardContents.AppliedStep("chaos-3.revert", step, 2));
+    }
+    history.storedCommits.set(1, "chaos-3");
+    history.storedCommits.add("chaos-3.revert");
+    history.finalMarkers.set(0, 0L);
+    history.indexes.set(0, "chaos_index_0");
+
+    assertViolatedPromises(
+        violatedPromise.isEmpty() ? new String[0] : new String[] {violatedPromise});
+  }
+
   @Test
   void detectsTheSchemaOfAnAbortedChange() {
     history.addRead(25, 10, 2L);
