@@ -11,7 +11,7 @@ We infer that this happened in the failed run, whose node logs were lost; the fa
 
 `caef9657` had fixed this with a higher weight, and [a longer takeover timeout](lease-under-overload.md) replaced that, but it does not cover a sudden first stall.
 `7a3d3a66` restores the weight for every node but the shard nodes, if those outnumber the processors. It requires `CAP_SYS_NICE` and autogroups.
-It now also requires over 30 shard nodes: with that weight, a demo of 6 shards on two busy cores needed 115 s to start, and then failed when a primary was in recovery.
+It now also requires over 30 shard nodes: the other nodes would outweigh fewer. That is a precaution: on two busy cores, a demo of 6 shards started in 115 s with the weight and in 112 s without.
 
 | One run each, beside other work | Before | After |
 |---|--:|--:|
