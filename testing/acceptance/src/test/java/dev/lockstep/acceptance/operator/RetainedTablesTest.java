@@ -57,6 +57,7 @@ class RetainedTablesTest extends RelocationTestBase {
     assertThat(queryGateway("SELECT number FROM " + table)).doesNotHaveDuplicates();
     assertThat(readOwnerIds(table)).isEqualTo(ownerIds);
     waitUntilVerified(table);
+    fixture.waitForPreferredPrimaries();
   }
 
   @Test
