@@ -46,3 +46,14 @@ By hand, in three runs:
 
 Per partition that is close to the [figures for 2,000](in-place-at-scale.md#the-swap), so the swap is linear. Only the renames could leave the lock,
 for a fifth of the pause, and they would need their own durable state.
+
+## The steps of a copy
+
+One run each on one shard with empty partitions and three indexes, from the agent's log, on a shared machine with a load average over 100. The run with 17 partitions had a cold agent.
+
+| Partitions | Begin, ms | Prepare | Swap | Cleanup |
+|--:|--:|--:|--:|--:|
+| 17 | 922 | 176 | 41 | 148 |
+| 300 | 8,362 | 1,589 | 82 | 2,206 |
+
+Begin is the largest step. Nothing was changed, and no larger table was measured.
