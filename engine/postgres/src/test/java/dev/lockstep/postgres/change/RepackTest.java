@@ -4,7 +4,9 @@ import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
 import static dev.lockstep.postgres.change.TableFixture.waitUntilReady;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Repack;
@@ -144,6 +146,44 @@ class RepackTest {
     assertThat(table.queryValues(QUERY_OIDS))
         .doesNotContain(oids.getFirst())
         .containsAll(oids.subList(1, 3));
+  }
+
+  /** Each transaction reads what the other writes, and the reader of p0 commits before the swap. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (0, -1)",
+        "UPDATE t SET n = 1 WHERE day = 0 AND id = 3",
+        "DELETE FROM t WHERE day = 0 AND id = 3"
+      })
+  void writeSkewAcrossTheSwapFails(String write) throws Exception {
+    table = TableFixture.createStandardTable(POSTGRES, 3_000);
+    table.executeOnBoth("CREATE TABLE totals (row_count bigint); GRANT ALL ON totals TO PUBLIC");
+    String oid = table.queryValues(QUERY_OIDS).getFirst();
+    ChangeExecution repack = startDelayedRepack(true);
+    // Otherwise the xmin of the writer's snapshot could delay the swap.
+    long transactionId = table.queryNumber("SELECT txid_current()");
+    waitUntil(
+        () ->
+            table.queryNumber("SELECT txid_snapshot_xmin(txid_current_snapshot())")
+                > transactionId);
+    String isolation = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; ";
+    Connection writer = table.openTransaction(isolation + "SELECT FROM totals");
+    table
+        .openTransaction(isolation + "INSERT INTO totals SELECT count(n) FROM t WHERE day = 0")
+        .commit();
+
+    endDelay(repack);
+    waitUntil(() -> !table.queryValues(QUERY_OIDS).contains(oid));
+
+    assertThatThrownBy(() -> Jdbc.execute(writer, write + "; COMMIT"))
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            failure -> assertThat(failure.getSQLState()).isEqualTo(SqlState.SERIALIZATION_FAILURE))
+        .hasMessageContaining("read/write dependencies");
+    writer.rollback();
+    table.executeOnBoth("DROP TABLE totals");
+    commitAndCompare(repack);
   }
 
   @ParameterizedTest

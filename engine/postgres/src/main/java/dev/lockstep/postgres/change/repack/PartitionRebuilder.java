@@ -106,7 +106,7 @@ final class PartitionRebuilder implements AutoCloseable {
           } else {
             transactions.awaitOldSnapshots();
             awaitResumption();
-            new PartitionSwap(layout, name).swapPartition(locks, queue);
+            new PartitionSwap(layout, name).swapPartition(connections, locks, queue);
           }
         }
       }

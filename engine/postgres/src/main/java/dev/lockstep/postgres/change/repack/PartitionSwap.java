@@ -41,7 +41,7 @@ record PartitionSwap(TableLayout layout, String name) {
   }
 
   /** Waits for the open transactions on the table, and commits the stage SWAPPED with the swap. */
-  void swapPartition(WriterLocks locks, RepackQueue queue)
+  void swapPartition(ChangeConnections connections, WriterLocks locks, RepackQueue queue)
       throws SQLException, InterruptedException {
     TransactionHook hook = queue::lockQueue;
     List<String> statements = new ArrayList<>();
@@ -62,11 +62,28 @@ record PartitionSwap(TableLayout layout, String name) {
               Checkpoints checkpoints = new Checkpoints(layout);
               checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
               new ShadowIntegrity(layout).lockAndCheckShadow(connection);
+              connections.runInTransaction(
+                  ChangeConnections.Durability.ASYNCHRONOUS, this::acquirePredicateLock);
               Jdbc.execute(connection, "LOCK TABLE " + layout.getShadowTable());
               new CaptureLifecycle(layout, checkpoints).retireCapture(connection);
               VerbatimSql.executeAll(connection, statements);
             }),
         LockPolicy.WAIT);
+  }
+
+  /**
+   * The predicate locks of committed SERIALIZABLE readers stay on the replaced partition. This
+   * transaction begins after all of them and locks the whole copy, so PostgreSQL finds the same
+   * conflicts with a SERIALIZABLE writer that spans the swap.
+   */
+  private void acquirePredicateLock(Connection connection) throws SQLException {
+    Jdbc.execute(
+        connection,
+        """
+        SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; %s; SET LOCAL enable_seqscan = on;
+        SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = off; SELECT FROM ONLY %s LIMIT 1
+        """
+            .formatted(WriterLocks.SET_SHORT_LOCK_TIMEOUT, layout.qualifyShadow(name)));
   }
 
   private List<String> buildStatements(Connection connection) throws SQLException {
