@@ -70,7 +70,10 @@ public final class RestorePointRules {
         : machine.query(new Query.IsRequestAccepted(decisionId));
   }
 
-  /** Returns {@code snapshot} without the values that change in an idle cluster. */
+  /**
+   * Returns {@code snapshot} without the values that change in an idle cluster, and without the
+   * notification URLs: a restored cluster would post other outcomes under the source's change ids.
+   */
   public static MetadataSnapshot removeTransientState(MetadataSnapshot snapshot) {
     MetadataState state = new MetadataState();
     state.restoreSnapshot(snapshot);
@@ -81,6 +84,9 @@ public final class RestorePointRules {
     state.membership = state.getMembership();
     state.placements = new ArrayList<>();
     state.repositoryLocation = null;
+    for (Change change : snapshot.changes()) {
+      state.putChange(change.withOptions(change.options().withNotification(null)));
+    }
     return state.takeSnapshot();
   }
 

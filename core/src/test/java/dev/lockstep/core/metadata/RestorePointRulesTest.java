@@ -3,7 +3,9 @@ package dev.lockstep.core.metadata;
 import static dev.lockstep.core.metadata.MetadataFixture.SHARD_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Notification;
 import dev.lockstep.core.model.WalPosition;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,27 @@ class RestorePointRulesTest {
     assertThat(RestorePointRules.isDdlCommitted(finished, true, "a")).isTrue();
     assertThat(RestorePointRules.isDdlCommitted(finished, true, "unsubmitted")).isFalse();
     assertThat(RestorePointRules.isDdlCommitted(finished, false, "unsubmitted")).isFalse();
+  }
+
+  @Test
+  void aRestoredClusterPostsNoNotificationOfItsSource() {
+    ChangeCommand.Submit submit = metadata.createSubmit("a", "DDL");
+    ChangeOptions options =
+        submit.options().withNotification(new Notification("http://localhost/secret", 0));
+    metadata.apply(
+        new ChangeCommand.Submit(
+            "a", submit.tableId(), submit.sourceVersion(), submit.plan(), options, 0));
+    assertThat(Notification.isPending(metadata.getChange("a"))).isTrue();
+
+    MetadataSnapshot stored =
+        RestorePointRules.removeTransientState(metadata.machine.takeSnapshot());
+    MetadataFixture target = new MetadataFixture();
+    target.machine.restoreSnapshot(
+        RestorePointRules.buildRestoredSnapshot(
+            stored, Map.of(), target.machine.takeSnapshot(), "id", 0));
+
+    assertThat(Notification.isPending(target.getChange("a"))).isFalse();
+    assertThat(stored.toString()).doesNotContain("secret");
   }
 
   @Test
