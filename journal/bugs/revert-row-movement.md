@@ -1,10 +1,13 @@
-# revert-row-movement: a row that changes its partition loses its retained values
+# A row that changed its partition lost its retained values silently
 
-**Open.** `RetainedSchemaTest.keepsTheOldValuesOfARowThatMovesToAnotherPartition` shows it.
+An `UPDATE` of the partition key fires the row triggers of a delete and an insert. The replay of a retained copy therefore took the
+row for a new one: after a revert its dropped columns had their defaults, and its converted ones were cast back.
 
-PostgreSQL runs an `UPDATE` that moves a row as a delete and an insert, and fires those AFTER triggers. The log of a reverse
-change therefore has no link between the two keys. The row and its current values survive a revert, but its dropped columns get their defaults
-and its converted ones are cast back. A gateway allows such an update only between partitions of one shard.
+| Option | Result |
+|---|---|
+| Transfer the old values | Partitions replay independently, and after a move their old tables can be on different shards. Not built. |
+| Refuse the `UPDATE` | The retention would fail a writer |
+| Detect it with a `BEFORE UPDATE` row trigger | Such a trigger locks the tuple of every update, and a client's trigger can follow it |
+| Detect it between statement triggers, and reject the row | Chosen. The statement triggers fire only if the partition key can be assigned. |
 
-A BEFORE UPDATE trigger sees both keys, but makes every update lock its row first. The two retained partitions can also
-be on different shards after a move, and each partition's log is replayed by itself.
+The sign bit of the write mask marks the row, which then waits among the rejected rows. `RetainedSchemaTest` has the tests.

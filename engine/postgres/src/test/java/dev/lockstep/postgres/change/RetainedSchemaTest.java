@@ -4,6 +4,9 @@ import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+import static org.awaitility.Awaitility.await;
+import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
@@ -154,22 +157,78 @@ class RetainedSchemaTest {
   }
 
   @Test
-  void keepsTheOldValuesOfARowThatMovesToAnotherPartition() throws Exception {
+  void rejectsARowFromAnotherPartitionUntilItIsInsertedAgain() throws Exception {
+    try (RetentionFixture fixture =
+        createFixture(
+            "day int, id int, v int, PRIMARY KEY (day, id)",
+            "INSERT INTO t SELECT 0, i, i FROM generate_series(1, 4) i")) {
+      fixture.commitChange("ALTER TABLE t DROP v");
+      // Only the last of these statements moves a row.
+      fixture.executeWrite(
+          """
+          UPDATE t SET day = 0; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (1, 2);
+          INSERT INTO t VALUES (0, 3), (1, 3) ON CONFLICT (day, id) DO UPDATE SET day = excluded.day;
+          UPDATE t SET day = 1 WHERE id = 1
+          """);
+      fixture.startReplay();
+      waitForMovedRow(fixture, "(day, id)=(1, 1)", "delete it and insert it again");
+
+      fixture.executeWrite("UPDATE t SET id = 9 WHERE id = 1");
+      waitForMovedRow(fixture, "(day, id)=(1, 9)", "delete it and insert it again");
+
+      fixture.executeWrite("DELETE FROM t WHERE id = 9; INSERT INTO t VALUES (1, 9)");
+      fixture.revertAndCompare();
+    }
+  }
+
+  @Test
+  void rejectsARowThatATriggerMovesUntilItsConvertedColumnsAreAssigned() throws Exception {
+    try (Connection connection = POSTGRES.getAgentLogin().openConnection()) {
+      Jdbc.execute(
+          connection,
+          "CREATE FUNCTION public.set_day() RETURNS trigger LANGUAGE plpgsql AS"
+              + " 'BEGIN NEW.day := 1; RETURN NEW; END'");
+    }
+    try (RetentionFixture fixture =
+        createFixture(
+            "day int, id int, v numeric, w numeric, PRIMARY KEY (day, id)",
+            """
+            INSERT INTO t VALUES (0, 1, 1.25, 2.25), (0, 2, 1.25, 2.25);
+            CREATE TRIGGER set_day BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION set_day()
+            """)) {
+      fixture.commitChange("ALTER TABLE t ALTER v TYPE int, ALTER w TYPE int");
+      fixture.executeWrite("UPDATE t SET id = 3 WHERE id = 1; UPDATE t SET v = 5 WHERE id = 3");
+      fixture.startReplay();
+      waitForMovedRow(fixture, "(day, id)=(1, 3)", "assign each of its converted columns");
+
+      fixture.executeWrite("UPDATE t SET w = 2 WHERE id = 3");
+      fixture.revertAndCompare();
+    }
+  }
+
+  @Test
+  void failsTheHandoffIfARowMovesAfterTheVote() throws Exception {
     try (RetentionFixture fixture =
         createFixture(
             "day int, id int, v int, PRIMARY KEY (day, id)", "INSERT INTO t VALUES (0, 1, 1)")) {
       fixture.commitChange("ALTER TABLE t DROP v");
-      fixture.execute(0, "UPDATE t SET day = 1");
       fixture.prepareRevert();
-      fixture.handOffAllShards();
-      fixture.getChange(0).swap(NO_HOOK, SwapGate.NONE);
-      List<String> values = fixture.queryValues(0, "SELECT v FROM p1");
-      assertThat(values).hasSize(1);
-      OpenBug.expectFailure(
-          "revert-row-movement: a dropped column gets its default",
-          AssertionError.class,
-          () -> assertThat(values).containsExactly("1"));
+      fixture.execute(0, "UPDATE t SET day = 1");
+
+      assertThatThrownBy(fixture::handOffAllShards)
+          .hasMessageContaining("(day, id)=(1, 1): an UPDATE moved the row");
     }
+  }
+
+  private static void waitForMovedRow(RetentionFixture fixture, String key, String remedy) {
+    await()
+        .atMost(TableFixture.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(fixture.getChange(0).getProgress().listInvalidRows())
+                    .singleElement()
+                    .extracting(InvalidRow::formatText, STRING)
+                    .contains(key, "an UPDATE moved the row from another partition", remedy));
   }
 
   @Test

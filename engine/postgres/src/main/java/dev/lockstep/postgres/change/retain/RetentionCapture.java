@@ -36,19 +36,35 @@ record RetentionCapture(RetentionState state, ReverseMapping mapping) {
    * The kinds are those of {@link RowHistory}. A writer holds its row's lock, so the positions of a
    * key's entries are in commit order. Every name is qualified, because a SET search_path clause
    * would slow each write.
+   *
+   * <p>PostgreSQL reports a row that moves to another partition as a delete and then an insert,
+   * between the statement triggers of its UPDATE. A transaction-local setting has one character for
+   * each such running statement: 'd' after a delete, and otherwise 'u'.
    */
   private static final String LOG_BODY =
       """
       DECLARE
         lockstep_position bigint := pg_catalog.nextval(%2$s::pg_catalog.regclass);
+        lockstep_updates pg_catalog.text := pg_catalog.current_setting(%6$s, true);
       BEGIN
         IF TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN
-          INSERT INTO %1$s VALUES (TG_RELID, lockstep_position, 'r', 0, %4$s);
+          IF lockstep_updates OPERATOR(pg_catalog.~~) '%%d' THEN
+            PERFORM pg_catalog.set_config(%6$s, pg_catalog.concat(pg_catalog.left(lockstep_updates, -1), 'u'), true);
+            INSERT INTO %1$s VALUES (TG_RELID, lockstep_position, 'r', '%7$d', %4$s);
+          ELSE
+            INSERT INTO %1$s VALUES (TG_RELID, lockstep_position, 'r', 0, %4$s);
+          END IF;
         ELSIF TG_OP OPERATOR(pg_catalog.=) 'DELETE' THEN
+          IF lockstep_updates OPERATOR(pg_catalog.<>) '' THEN
+            PERFORM pg_catalog.set_config(%6$s, pg_catalog.concat(pg_catalog.left(lockstep_updates, -1), 'd'), true);
+          END IF;
           INSERT INTO %1$s VALUES (TG_RELID, lockstep_position, 'r', 0, %3$s);
         ELSIF TG_OP OPERATOR(pg_catalog.=) 'TRUNCATE' THEN
           RAISE EXCEPTION 'cannot truncate "%%" while its previous schema is retained', TG_TABLE_NAME
             USING ERRCODE = '55006';
+        ELSIF TG_LEVEL OPERATOR(pg_catalog.=) 'STATEMENT' THEN
+          PERFORM pg_catalog.set_config(%6$s, CASE WHEN TG_WHEN OPERATOR(pg_catalog.=) 'BEFORE'
+            THEN pg_catalog.concat(lockstep_updates, 'u') ELSE pg_catalog.left(lockstep_updates, -1) END, true);
         ELSIF TG_NARGS OPERATOR(pg_catalog.>) 0 THEN
           INSERT INTO %1$s VALUES (TG_RELID, lockstep_position, 'u', TG_ARGV[0]::bigint, %4$s);
         ELSIF pg_catalog.record_image_eq(ROW(%3$s), ROW(%4$s)) THEN
@@ -59,6 +75,15 @@ record RetentionCapture(RetentionState state, ReverseMapping mapping) {
         END IF;
         RETURN NULL;
       END
+      """;
+
+  /** A client's BEFORE UPDATE row trigger can assign the partition key in any UPDATE. */
+  private static final String QUERY_ROW_MOVEMENT_EVENT =
+      """
+      SELECT CASE WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = partrelid AND tgtype & 19 = 19 AND tgname !~ ?)
+        THEN 'UPDATE' ELSE format('UPDATE OF %I', attname) END
+      FROM pg_partitioned_table JOIN pg_attribute ON (attrelid, attnum) = (partrelid, partattrs[0])
+      WHERE partrelid = ?::regclass
       """;
 
   /** Creates the log and the trigger function. {@code newTable} supplies the column types. */
@@ -75,7 +100,9 @@ record RetentionCapture(RetentionState state, ReverseMapping mapping) {
                     column ->
                         " OPERATOR(pg_catalog.|) CASE WHEN %s THEN 0 ELSE %d END"
                             .formatted(buildUnchangedCondition(column), column.writeMask()))
-                .collect(joining("", "0::bigint", "")));
+                .collect(joining("", "0::bigint", "")),
+            quoteLiteral("lockstep." + state.layout().workNamespace()),
+            ReverseMapping.MOVED_ROW_MASK);
     VerbatimSql.executeAll(
         connection,
         List.of(
@@ -115,6 +142,13 @@ record RetentionCapture(RetentionState state, ReverseMapping mapping) {
               "FOR EACH ROW WHEN (" + buildUnchangedCondition(column) + ")",
               quoteLiteral(Long.toString(column.writeMask()))));
     }
+    if (mapping.hasOldValues()) {
+      String event = buildRowMovementEvent(connection, layout);
+      statements.add(
+          buildTrigger(layout, "update_start", "BEFORE " + event, layout.getLiveTable(), "", ""));
+      statements.add(
+          buildTrigger(layout, "update_end", "AFTER " + event, layout.getLiveTable(), "", ""));
+    }
     for (RetentionState.PartitionRecord partition : state.readPartitions(connection)) {
       if (partition.liveOid() != 0) {
         statements.add(buildTruncateTrigger(layout, partition.name()));
@@ -125,6 +159,17 @@ record RetentionCapture(RetentionState state, ReverseMapping mapping) {
     DirectWriteFence fence = new DirectWriteFence(layout);
     fence.allowWrites(connection);
     Jdbc.execute(connection, fence.buildTriggerScript(layout.getLiveTable()));
+  }
+
+  /** Returns the trigger event of the statements that can move a row to another partition. */
+  private static String buildRowMovementEvent(Connection connection, TableLayout layout)
+      throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        QUERY_ROW_MOVEMENT_EVENT,
+        row -> row.getString(1),
+        TableLayout.TEMPORARY_NAME_PATTERN,
+        layout.getLiveTable());
   }
 
   /** Keeps a write from reaching only the tables that the reverse change retires. */

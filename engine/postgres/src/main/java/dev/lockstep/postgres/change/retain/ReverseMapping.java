@@ -58,6 +58,9 @@ record ReverseMapping(List<Column> columns) {
     }
   }
 
+  /** The sign bit of a write mask marks a row that an UPDATE moved from another partition. */
+  static final long MOVED_ROW_MASK = Long.MIN_VALUE;
+
   private static final int MAX_CONVERTED_COUNT = Long.SIZE - 1;
 
   private static final String QUERY_ENUM_COLUMNS =
@@ -145,6 +148,15 @@ record ReverseMapping(List<Column> columns) {
 
   static SQLException createRefusal(String reason) {
     return SqlFailures.createRefusal("the change cannot be retained: " + reason);
+  }
+
+  /** Returns whether a retained row has values that its live row does not determine. */
+  boolean hasOldValues() {
+    return columns.stream().anyMatch(column -> column.effect() != Effect.PRESERVED);
+  }
+
+  boolean hasDroppedColumns() {
+    return columns.stream().anyMatch(column -> column.effect() == Effect.DROPPED);
   }
 
   /** Returns the columns that {@code filter} accepts, in the order of the old schema. */

@@ -30,7 +30,8 @@ import java.util.stream.Collectors;
  *
  * <p>A key's state is 'p' if its row is present, and 'a' if it is absent. It is 'd' if an entry
  * after the batch gives the row another key: the old values then wait in the pending table, as do
- * those of a rejected row. A write_mask is null if the row was inserted after the commit.
+ * those of a rejected row. A write_mask is null if the row was inserted after the commit. It is
+ * negative if the row came from another partition: its old values are unknown, so it is rejected.
  *
  * @param definitions the columns of the retained table, by name
  */
@@ -91,24 +92,32 @@ record ReverseStatements(
       SELECT * FROM (
         SELECT %8$s[key_number] AS final_key, write_mask | %9$s[key_number]%7$s
         FROM (TABLE removed UNION ALL TABLE resumed) origin) followed WHERE final_key > 0;
+      INSERT INTO pg_temp.lockstep_origins (write_mask, key_number)
+      SELECT * FROM unnest(%10$s) WITH ORDINALITY moved(write_mask) WHERE write_mask < 0;
       SET LOCAL enable_hashjoin = on; SET LOCAL enable_nestloop = off;
       """;
 
   private static final String QUERY_ROWS =
       """
       SELECT %s AS partition_name, state, origin.write_mask%s
-      FROM pg_temp.lockstep_batch LEFT JOIN pg_temp.lockstep_origins origin USING (key_number) WHERE state IN (%s)
+      FROM pg_temp.lockstep_batch LEFT JOIN pg_temp.lockstep_origins origin USING (key_number) WHERE %s
       """;
 
   private static final String INSERT_PENDING_ROWS =
       """
       DECLARE
         lockstep_location tid;
+        lockstep_lacks_old_values boolean;
       BEGIN
-        FOR lockstep_location IN SELECT ctid FROM %1$s WHERE partition_name = %2$s AND state = 'p' AND %3$s
+        FOR lockstep_location, lockstep_lacks_old_values IN
+          SELECT ctid, %7$s FROM %1$s WHERE partition_name = %2$s AND state = 'p' AND %3$s
           ORDER BY attempted_at NULLS FIRST LIMIT %4$d
         LOOP
           BEGIN
+            IF lockstep_lacks_old_values THEN
+              RAISE data_exception USING MESSAGE =
+                'an UPDATE moved the row from another partition, so its old values are unknown; %8$s';
+            END IF;
             %5$s;
             DELETE FROM %1$s WHERE ctid = lockstep_location;
           EXCEPTION WHEN %6$s THEN
@@ -187,20 +196,21 @@ record ReverseStatements(
         quoteLiteral(name),
         listNames("old"),
         history.formatFinalKeys(),
-        history.formatWriteMasks());
+        history.formatWriteMasks(),
+        history.formatMovedRowMasks());
   }
 
   /** Returns the statement that inserts the batch's present rows into the retained partition. */
   String buildBatchInsert(String name) {
-    return buildInsert(name, "(" + buildRowQuery(name, "'p'") + ") batch");
+    return buildInsert(name, "(" + buildRowQuery(name, "state = 'p' AND NOT " + buildMissingValuesCondition("origin.")) + ") batch");
   }
 
-  /** Returns the statement that stores the batch's deferred rows, and optionally all others. */
+  /** Returns the statement that stores the rows that the batch insert omits, or else all rows. */
   String buildPostponement(String name, boolean includesPresentRows) {
     return "INSERT INTO "
         + state.getPendingTable()
         + " "
-        + buildRowQuery(name, includesPresentRows ? "'d', 'p'" : "'d'");
+        + buildRowQuery(name, "state = 'd' OR state = 'p' AND " + (includesPresentRows ? "true" : buildMissingValuesCondition("origin.")));
   }
 
   /** Returns a statement that inserts pending rows one by one, and records each rejection. */
@@ -213,7 +223,11 @@ record ReverseStatements(
                 includesRejectedRows ? "true" : "attempted_at IS NULL",
                 maxRowCount,
                 buildInsert(name, state.getPendingTable() + " WHERE ctid = lockstep_location"),
-                SqlFailures.buildRowRejectionCondition()));
+                SqlFailures.buildRowRejectionCondition(),
+                buildMissingValuesCondition(""),
+                mapping.hasDroppedColumns()
+                    ? "delete it and insert it again"
+                    : "assign each of its converted columns"));
   }
 
   /** Returns a query for the key, the SQLSTATE and the message of the first rejected rows. */
@@ -227,11 +241,18 @@ record ReverseStatements(
             InvalidRow.MAX_LISTED_COUNT);
   }
 
-  private String buildRowQuery(String name, String states) {
+  /** Returns whether a row came from another partition and requires one of its old values. */
+  private String buildMissingValuesCondition(String qualifier) {
+    long convertedMask = mapping.columns().stream().mapToLong(Column::writeMask).sum();
+    return "((%1$swrite_mask < 0 AND (%2$b OR %1$swrite_mask & %3$d <> %3$d)) IS TRUE)"
+        .formatted(qualifier, mapping.hasDroppedColumns(), convertedMask);
+  }
+
+  private String buildRowQuery(String name, String condition) {
     return QUERY_ROWS.formatted(
         quoteLiteral(name) + "::text",
         listNames("key") + listNames("new") + listNames("old"),
-        states);
+        condition);
   }
 
   private String buildInsert(String name, String from) {

@@ -31,7 +31,10 @@ final class RowHistory {
    */
   void applyEntry(char kind, int key, long writeMask) {
     switch (kind) {
-      case 'r' -> clearKey(key);
+      case 'r' -> {
+        clearKey(key);
+        writeMasks[key] = writeMask;
+      }
       case 'u' -> writeMasks[key] |= writeMask;
       case 'o' -> {
         movingOrigin = origins[key];
@@ -62,11 +65,26 @@ final class RowHistory {
     return formatByOrigin(key -> writeMasks[key]);
   }
 
+  /**
+   * Returns an SQL array, by final key, of the write masks of the rows that this batch has moved
+   * from another partition. The other elements are 0.
+   */
+  String formatMovedRowMasks() {
+    return formatArray(
+        IntStream.range(0, origins.length)
+            .mapToLong(key -> (writeMasks[key] & ReverseMapping.MOVED_ROW_MASK) == 0 ? 0 : writeMasks[key])
+            .toArray());
+  }
+
   private String formatByOrigin(IntToLongFunction valueOfFinalKey) {
     long[] values = new long[origins.length];
     for (int key = 1; key < origins.length; key++) {
       values[origins[key]] = valueOfFinalKey.applyAsLong(key);
     }
+    return formatArray(values);
+  }
+
+  private static String formatArray(long[] values) {
     return Arrays.stream(values)
         .skip(1)
         .mapToObj(Long::toString)
