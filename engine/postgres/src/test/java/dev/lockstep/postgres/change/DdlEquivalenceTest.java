@@ -232,6 +232,47 @@ class DdlEquivalenceTest {
     }
   }
 
+  /** PostgreSQL fails on these expressions if the table has partitions. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          bool     | nullif(id, 2)::bigint IS NULL         | false,true,false
+          bool     | nullif(t.id, 2) NOTNULL               | true,false,true
+          bool     | (id > 1) IS NOT TRUE                  | true,false,false
+          text     | CASE WHEN id + 1 ISNULL THEN 'a' ELSE '?%s' END | ?%s,?%s,?%s
+          interval | make_interval(days => id + 1)         | 2 days,3 days,4 days
+          interval | make_interval(days := id + 1), ALTER n SET DEFAULT 1 | 2 days,3 days,4 days
+          """)
+  void convertsWithAnIsTestOrANamedArgument(String type, String using, String expectedValues)
+      throws Exception {
+    try (TableFixture table = TableFixture.createStandardTable(POSTGRES, 3)) {
+      table.commitChange(
+          table.beginChange("ALTER TABLE t ALTER v TYPE " + type + " USING " + using));
+      assertThat(table.queryValues("SELECT string_agg(v::text, ',' ORDER BY id) FROM t"))
+          .containsExactly(expectedValues);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          42804 | v TYPE int USING id + 1 IS NULL
+          42703 | v TYPE bool USING absent + 1 IS NULL
+          0A000 | v TYPE bool USING (SELECT 1) IS NULL
+          42P16 | day TYPE int USING (id + 1 IS NULL)::int
+          """)
+  void refusesAnInvalidConversionWithAnIsTest(String sqlState, String action) throws Exception {
+    try (TableFixture table = TableFixture.createStandardTable(POSTGRES, 3)) {
+      assertThatThrownBy(() -> table.planChange("ALTER TABLE t ALTER " + action, Map.of()))
+          .hasFieldOrPropertyWithValue("SQLState", sqlState);
+    }
+  }
+
   @Test
   void stableExpressionsAreEvaluatedOnceAndVolatileOnesPerRow() throws Exception {
     try (TableFixture table = TableFixture.createStandardTable(POSTGRES, 300)) {

@@ -1,11 +1,10 @@
 package dev.lockstep.postgres.change;
 
-import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.awaitility.Awaitility.await;
+
 import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;

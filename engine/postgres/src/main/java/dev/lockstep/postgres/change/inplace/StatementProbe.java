@@ -16,6 +16,7 @@ import dev.lockstep.postgres.change.plan.CheckConstraint;
 import dev.lockstep.postgres.change.plan.ColumnDefinition;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.DependencyTable;
+import dev.lockstep.postgres.change.plan.EmptyTableDdl;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
 import dev.lockstep.postgres.change.plan.PlanConstants;
 import dev.lockstep.postgres.definition.DeparsedSql;
@@ -146,7 +147,7 @@ final class StatementProbe {
     List<ColumnDefinition> previousColumns = columns;
     List<CheckConstraint> previousConstraints = constraints;
     ClientSearchPath.executeScript(
-        connection, layout, statement.redirectTo(layout.shadowNamespace()));
+        connection, layout, EmptyTableDdl.buildScript(statement, layout.shadowNamespace()));
     counters = CopyCounters.readCounters(connection, layout);
     columns = ColumnDefinition.readColumns(connection, layout.getShadowTable());
     constraints = readConstraints();

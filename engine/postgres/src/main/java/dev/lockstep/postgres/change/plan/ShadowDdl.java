@@ -1,7 +1,6 @@
 package dev.lockstep.postgres.change.plan;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
@@ -241,10 +240,12 @@ public final class ShadowDdl {
       // Of several invalid actions, the original statement decides which is reported.
       executeDdl(
           "SAVEPOINT unsplit; %s\n; ROLLBACK TO unsplit; RELEASE unsplit"
-              .formatted(statement.redirectTo(layout.shadowNamespace())));
+              .formatted(EmptyTableDdl.buildScript(statement, layout.shadowNamespace())));
     }
     executeDdl(
-        isSplit ? buildAlterTable(rowActions) : statement.redirectTo(layout.shadowNamespace()));
+        isSplit
+            ? buildAlterTable(rowActions)
+            : EmptyTableDdl.buildScript(statement, layout.shadowNamespace()));
     if (isSplit && constants.isPlanning()) {
       ConstantRoundTrip.checkDefinitions(connection, layout.getShadowTable());
     }
@@ -432,10 +433,7 @@ public final class ShadowDdl {
   }
 
   private String buildAlterTable(List<AlterAction> actions) {
-    return "ALTER TABLE "
-        + layout.getShadowTable()
-        + " "
-        + actions.stream().map(action -> action.tokens().getText()).collect(joining(", "));
+    return EmptyTableDdl.buildAlterTable(layout.getShadowTable(), actions);
   }
 
   private List<ColumnDefinition> readColumns() throws SQLException {

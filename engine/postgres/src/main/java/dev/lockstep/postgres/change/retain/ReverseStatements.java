@@ -202,7 +202,11 @@ record ReverseStatements(
 
   /** Returns the statement that inserts the batch's present rows into the retained partition. */
   String buildBatchInsert(String name) {
-    return buildInsert(name, "(" + buildRowQuery(name, "state = 'p' AND NOT " + buildMissingValuesCondition("origin.")) + ") batch");
+    return buildInsert(
+        name,
+        "("
+            + buildRowQuery(name, "state = 'p' AND NOT " + buildMissingValuesCondition("origin."))
+            + ") batch");
   }
 
   /** Returns the statement that stores the rows that the batch insert omits, or else all rows. */
@@ -210,7 +214,10 @@ record ReverseStatements(
     return "INSERT INTO "
         + state.getPendingTable()
         + " "
-        + buildRowQuery(name, "state = 'd' OR state = 'p' AND " + (includesPresentRows ? "true" : buildMissingValuesCondition("origin.")));
+        + buildRowQuery(
+            name,
+            "state = 'd' OR state = 'p' AND "
+                + (includesPresentRows ? "true" : buildMissingValuesCondition("origin.")));
   }
 
   /** Returns a statement that inserts pending rows one by one, and records each rejection. */

@@ -72,7 +72,8 @@ final class RowHistory {
   String formatMovedRowMasks() {
     return formatArray(
         IntStream.range(0, origins.length)
-            .mapToLong(key -> (writeMasks[key] & ReverseMapping.MOVED_ROW_MASK) == 0 ? 0 : writeMasks[key])
+            .mapToLong(
+                key -> (writeMasks[key] & ReverseMapping.MOVED_ROW_MASK) == 0 ? 0 : writeMasks[key])
             .toArray());
   }
 
