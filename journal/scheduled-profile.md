@@ -98,4 +98,4 @@ hosts had normal priority for their first 5 and 10 s, while the agent compiles i
 - **The scheduler never moves a busy partition to save time** (`SchedulingRound.isBusy`), and a slow host is no reason for an evacuation. The only other large hosts had this target as their standby.
 - **The slow-host rule suspended that build 11 times** for about 5 s, mostly because the target's few writes took 53 to 106 ms. It does not know that the build is urgent.
 - **The estimate ignores growth.** `status` showed 91.4% and 10 to 36 s for almost four minutes.
-- **Six other moves from shard 0 were READY only after 97 to 453 s.** I infer that they yielded to the urgent one.
+- **Six other moves from shard 0 were READY only after 97 to 453 s.** I inferred that they yielded to the urgent one, which [was wrong](steal-time.md#two-rules-that-slowed-the-last-shards).
