@@ -35,6 +35,9 @@ public final class ProtocolTimeouts {
   /** How long after closing its gate a source waits for the decision, before it closes the vote. */
   public static final long HANDOFF_DECISION_MILLIS = 700;
 
+  /** The same for a source whose drain precedes those of the busier sources. */
+  public static final long EARLY_HANDOFF_DECISION_MILLIS = 900;
+
   /** The delay between two ticks of the quorum clock. */
   public static final int TICK_INTERVAL_MILLIS = 400;
 

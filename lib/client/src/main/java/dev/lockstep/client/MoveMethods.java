@@ -30,7 +30,7 @@ public final class MoveMethods {
   public static final RpcMethod<DrainRequest, Boolean> DRAIN_SOURCE =
       new RpcMethod<>("DrainSource", DrainRequest.class, Boolean.class, Set.of(NodeRole.SHARD));
 
-  /** Returns when the source that leads a handoff is about to close its gate, or after 1 s. */
+  /** Returns whether the source that leads a handoff has ended the stage, after at most 0.5 s. */
   public static final RpcMethod<JoinRequest, Boolean> JOIN_HANDOFF =
       new RpcMethod<>("JoinHandoff", JoinRequest.class, Boolean.class, Set.of(NodeRole.SHARD));
 
@@ -46,7 +46,19 @@ public final class MoveMethods {
   public record HandoffSource(String changeId, int shardId) {}
 
   /** A request of {@code source} to {@code leader}. Both belong to one change or group. */
-  public record JoinRequest(HandoffSource leader, int voteAttempt, HandoffSource source) {}
+  public record JoinRequest(HandoffSource leader, int voteAttempt, HandoffSource source, HandoffStage stage) {}
+
+  /** What a source has reached. The leader ends a stage when all have. */
+  public enum HandoffStage {
+    /** Its targets run rounds. Afterwards the quiet ones stop. */
+    STARTED,
+    /** No target of a source with only added moves runs a round. Afterwards its gate closes. */
+    EARLY_IDLE,
+    /** Only the busiest target of another source runs rounds. Afterwards its gate closes. */
+    LATE_IDLE,
+    /** An early source has drained behind its closed gate. */
+    DRAINED
+  }
 
   public record MoveCheck(ShardMethods.@Nullable Refusal refusal) {}
 

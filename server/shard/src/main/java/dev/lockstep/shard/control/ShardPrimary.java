@@ -253,7 +253,7 @@ final class ShardPrimary implements AutoCloseable {
   boolean joinHandoff(MoveMethods.JoinRequest request) throws InterruptedException {
     return handoff
         .getBarrier(request.leader().changeId(), request.voteAttempt())
-        .arriveAndAwait(request.source());
+        .arriveAndAwait(request.stage(), request.source());
   }
 
   private void startOperations() {

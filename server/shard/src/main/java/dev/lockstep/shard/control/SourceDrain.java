@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import java.util.function.BooleanSupplier;
 import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.MoveMethods.HandoffSource;
 import dev.lockstep.core.SqlState;
@@ -29,14 +30,12 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
   private static final Logger LOG = LoggerFactory.getLogger(SourceDrain.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Lets the rounds shrink, and every party open its connections. */
-  private static final Duration MIN_PRELIMINARY_TIME = Duration.ofMillis(300);
+  private static final Duration JOIN_TIMEOUT = HandoffBarrier.TIMEOUT.multipliedBy(2);
 
   /** The rounds of the other targets would take processors from the busiest partition's. */
   private static final Duration QUIET_ROUND_INTERVAL = Duration.ofMillis(100);
 
-  /** A round counts as short up to this multiple of the shortest one. */
-  private static final double SHORT_ROUND_RATIO = 1.5;
+  
 
   /** Returns the shards that replay the logs of this one, that of the busiest partition first. */
   static List<Integer> listTargetIds(Intent intent) {
@@ -47,51 +46,52 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
         .toList();
   }
 
-  /**
-   * Drains while writers continue, and returns when the gate is due to close. Each round leaves
-   * only the writes of its own duration, and no round is running at the end.
-   *
-   * @param sources the first of them selects the time at which all gates close
-   */
-  void drainWithOpenGate(HandoffBarrier barrier, List<HandoffSource> sources)
-      throws SQLException, InterruptedException {
-    List<Integer> targetIds = listTargetIds(intent);
+  /** Starts the rounds that precede the closing of the gate; the result must run them. */
+  HandoffSequence startSequence(HandoffOrder order, BooleanSupplier hasVoteEnded) {
     HandoffSource self = new HandoffSource(intent.changeId(), intent.shardId());
-    CountDownLatch ending = new CountDownLatch(1);
-    List<FutureTask<Boolean>> quietDrains =
-        startCalls(
-            targetIds.stream()
-                .skip(1)
-                .<Callable<Boolean>>map(targetId -> () -> drainPeriodically(targetId, ending))
-                .toList());
-    boolean leads = sources.getFirst().equals(self);
-    if (!leads) {
-      Thread.startVirtualThread(() -> awaitLeadingSource(sources.getFirst(), self, ending));
+    return new HandoffSequence(
+        self,
+        order,
+        new OpenGateRounds(this),
+        stage -> joinStage(new MoveMethods.JoinRequest(order.getLeader(), voteAttempt, self, stage)), hasVoteEnded, System::nanoTime);
+  }
+
+  private static final class OpenGateRounds implements HandoffSequence.Rounds {
+    private final SourceDrain drain;
+    private final List<Integer> targetIds;
+    private final CountDownLatch ending = new CountDownLatch(1);
+    private final List<FutureTask<Boolean>> quietDrains;
+
+    OpenGateRounds(SourceDrain drain) {
+      this.drain = drain;
+      targetIds = listTargetIds(drain.intent);
+      quietDrains =
+          startCalls(
+              targetIds.stream()
+                  .skip(1)
+                  .<Callable<Boolean>>map(targetId -> () -> drain.drainPeriodically(targetId, ending))
+                  .toList());
     }
-    try {
-      long startNanos = System.nanoTime();
-      long shortestNanos = Long.MAX_VALUE;
-      while (true) {
-        long roundNanos = drainBusiestTarget(targetIds);
-        if (ending.getCount() == 0 && quietDrains.stream().allMatch(FutureTask::isDone)) {
-          break;
-        }
-        shortestNanos = Math.min(shortestNanos, roundNanos);
-        long elapsedNanos = System.nanoTime() - startNanos;
-        if (elapsedNanos >= HandoffBarrier.TIMEOUT.toNanos()
-            || (leads
-                && elapsedNanos >= MIN_PRELIMINARY_TIME.toNanos()
-                && roundNanos <= SHORT_ROUND_RATIO * shortestNanos
-                && barrier.haveArrived(sources.subList(1, sources.size())))) {
-          ending.countDown();
-          barrier.releaseSources();
-        }
-      }
-    } finally {
+
+    @Override
+    public long runBusiestRound() throws SQLException, InterruptedException {
+      return drain.drainBusiestTarget(targetIds);
+    }
+
+    @Override
+    public void stopQuietRounds() {
       ending.countDown();
-      barrier.releaseSources();
     }
-    awaitTasks(quietDrains, CALL_TIMEOUT);
+
+    @Override
+    public boolean haveQuietRoundsEnded() {
+      return quietDrains.stream().allMatch(FutureTask::isDone);
+    }
+
+    @Override
+    public void awaitQuietRounds() throws SQLException, InterruptedException {
+      awaitTasks(quietDrains, CALL_TIMEOUT);
+    }
   }
 
   /**
@@ -140,16 +140,14 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
     return peers.getShards().call(targetId, MoveMethods.DRAIN_SOURCE, request, timeout);
   }
 
-  private void awaitLeadingSource(HandoffSource leader, HandoffSource self, CountDownLatch ending) {
-    var request = new MoveMethods.JoinRequest(leader, voteAttempt, self);
+  private boolean joinStage(MoveMethods.JoinRequest request) {
     try {
-      peers
+      return peers
           .getShards()
-          .call(leader.shardId(), MoveMethods.JOIN_HANDOFF, request, HandoffBarrier.TIMEOUT);
+          .call(request.leader().shardId(), MoveMethods.JOIN_HANDOFF, request, JOIN_TIMEOUT);
     } catch (RpcException failure) {
-      LOG.debug("shard={} hands off without {}", intent.shardId(), leader, failure);
-    } finally {
-      ending.countDown();
+      LOG.debug("shard={} hands off without {}", intent.shardId(), request.leader(), failure);
+      return true;
     }
   }
 

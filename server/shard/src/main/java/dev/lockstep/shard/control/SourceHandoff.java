@@ -125,14 +125,19 @@ record SourceHandoff(
       peers.refreshTopology();
       SourceDrain drain =
           new SourceDrain(peers, change.getIntent(), voteAttempt, source.readServerRun());
-      drain.drainWithOpenGate(
-          getBarrier(changeId, voteAttempt),
-          HandoffBarrier.listSources(change.getIntent(), this::findIntent));
+      BooleanSupplier hasVoteEnded = () -> change.getRecord().phase() != ChangePhase.VOTING;
+      HandoffSequence sequence =
+          drain.startSequence(HandoffOrder.ofIntent(change.getIntent(), this::findIntent), hasVoteEnded);
+      sequence.runRounds(getBarrier(changeId, voteAttempt));
+      if (hasVoteEnded.getAsBoolean()) {
+        throw new SQLException("the vote has ended", SqlState.NOT_IN_PREREQUISITE_STATE);
+      }
 
       source.stopWriters(gate);
       long stoppedMillis = gate.getClosedMillis();
       drain.drainWithClosedGate(gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS));
-      long drainedMillis = gate.getClosedMillis();
+      sequence.reportDrain();
+ long drainedMillis = gate.getClosedMillis();
 
       change.setHandedOff(true);
       // A metadata recovery commits the change only if every source has this record.
@@ -148,16 +153,15 @@ record SourceHandoff(
           castVote(
               changeId,
               voteAttempt,
-              gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS));
+              gate.getRemainingTime(sequence.getDecisionMillis()));
       long votedMillis = gate.getClosedMillis();
-      BooleanSupplier hasVoteEnded = () -> change.getRecord().phase() != ChangePhase.VOTING;
       if (result instanceof CommandResult.ChangeResult(Change voted)
           && voted.phase() != ChangePhase.VOTING
           && !state.awaitCondition(hasVoteEnded, WATCHER_TIMEOUT)) {
         views.refreshView();
       }
       state.awaitCondition(
-          hasVoteEnded, gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS));
+          hasVoteEnded, gate.getRemainingTime(sequence.getDecisionMillis()));
       LOG.info(
           "change={} shard={} handoff: writers ended after {} ms, drained after {} ms, recorded"
               + " after {} ms, voted after {} ms, phase {} after {} ms",
