@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads a moving partition from the standbys of a busy source while they are caught up, and
+ * Reads a moving partition from the standbys of a busy or slow source while they are caught up, and
  * otherwise from its primary.
  *
  * <p>Each read holds one of a server's slots, which are advisory locks that all targets share. A
@@ -81,6 +81,7 @@ final class RemoteRowSource implements RowSource {
   private final Semaphore readPermits;
   private final int sourceMoveCount;
   private final boolean urgent;
+ private final boolean sparesPrimary;
   private volatile @Nullable ReadPlan plan;
 
   /** When a standby was last caught up, or the first plan was made. */
@@ -92,18 +93,19 @@ final class RemoteRowSource implements RowSource {
    * @param readPermits bound the reads of all partitions of the target
    * @param sourceMoveCount the number of partitions that leave the source
    * @param urgent whether this is the busiest of them, whose backlog grows while it waits
+   * @param sparesPrimary whether the partition moves because its source is slow
    */
   RemoteRowSource(
       SourceServers servers,
       String table,
       Semaphore readPermits,
       int sourceMoveCount,
-      boolean urgent) {
+      boolean urgent, boolean sparesPrimary) {
     this.servers = servers;
     this.table = table;
     this.readPermits = readPermits;
     this.sourceMoveCount = sourceMoveCount;
-    this.urgent = urgent;
+    this.urgent = urgent; this.sparesPrimary = sparesPrimary;
   }
 
   @Override
@@ -120,7 +122,7 @@ final class RemoteRowSource implements RowSource {
 
   @Override
   public void advancePosition() throws SQLException, InterruptedException {
-    plan = servers.planReads();
+    plan = servers.planReads(sparesPrimary);
     caughtUpNanos = System.nanoTime();
   }
 

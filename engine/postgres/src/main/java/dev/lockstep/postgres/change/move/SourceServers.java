@@ -110,11 +110,15 @@ final class SourceServers implements AutoCloseable {
     return bulkPrimary;
   }
 
-  /** Plans reads that see every transaction which has committed so far. */
-  ReadPlan planReads() throws SQLException, InterruptedException {
+  /**
+   * Plans reads that see every transaction which has committed so far.
+   *
+   * @param sparesPrimary whether the standbys are preferred even if the primary has few writes
+   */
+  ReadPlan planReads(boolean sparesPrimary) throws SQLException, InterruptedException {
     PeerServers.ShardServers servers = peers.describeServers(shardId);
     List<String> names =
-        servers.standbyNames().isEmpty() || !isBusy() ? List.of() : servers.standbyNames();
+        servers.standbyNames().isEmpty() || !(sparesPrimary || isBusy()) ? List.of() : servers.standbyNames();
     return new ReadPlan(
         names.isEmpty()
             ? new Position(0, 0)
