@@ -13,8 +13,7 @@ import dev.lockstep.core.model.PartitionProgress;
  */
 record Build(
     long partitionId,
-    int shardId,
-    PartitionPhase phase,
+    int shardId, boolean moved, PartitionPhase phase,
     long phaseStartMillis,
     long rowCount,
     double work,
@@ -26,7 +25,7 @@ record Build(
   private static final double INDEXED_SHARE = 0.85;
 
   static Build ofProgress(
-      PartitionProgress progress, int shardId, long rowCount, boolean inPlace, long startMillis) {
+      PartitionProgress progress, int shardId, boolean moved, long rowCount, boolean inPlace, long startMillis) {
     double work = rowCount * (inPlace ? MovePlanner.IN_PLACE_WORK_RATIO : 1);
     double minShare =
         switch (progress.phase()) {
@@ -43,8 +42,7 @@ record Build(
         };
     return new Build(
         progress.partitionId(),
-        shardId,
-        progress.phase(),
+        shardId, moved, progress.phase(),
         startMillis,
         rowCount,
         work,

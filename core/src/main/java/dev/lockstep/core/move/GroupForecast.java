@@ -1,5 +1,6 @@
 package dev.lockstep.core.move;
 
+import java.util.HashMap;
 import dev.lockstep.core.model.PartitionPhase;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,6 +26,9 @@ final class GroupForecast {
   /** The time that the whole group would need for each of its own builds. */
   private final Map<Build, Double> localSeconds = new LinkedHashMap<>();
 
+  /** The least time that its shard needs for each that does not move, and so has no slow source. */
+  private final Map<Build, Double> shardSeconds = new LinkedHashMap<>();
+
   private final double runningCount;
   private double readSeconds;
   private double targetSeconds;
@@ -49,7 +53,11 @@ final class GroupForecast {
             : Math.max(1, remainingWork == 0 ? meanRate : Math.min(meanRate, sourceRate));
     for (Build build : measured ? group.getBuilds() : List.<Build>of()) {
       if (build.phase() != PartitionPhase.READY) {
-        localSeconds.put(build, group.computeMinRemainingWork(build, referenceRate) / sourceRate);
+        double work = group.computeMinRemainingWork(build, referenceRate);
+        localSeconds.put(build, work / sourceRate);
+        if (!build.moved()) {
+          shardSeconds.put(build, work / group.computeMaxShardRate(build.shardId(), referenceRate));
+        }
       }
     }
     runningCount =
@@ -97,7 +105,15 @@ final class GroupForecast {
         maximum = Math.max(maximum, entry.getValue());
       }
     }
-    return Math.max(sum, maximum * runningCount);
+    double slowestSeconds = sumShardSeconds(omitted).values().stream().max(Double::compare).orElse(0.0);
+    return Math.max(Math.max(sum, slowestSeconds), maximum * runningCount);
+  }
+
+  /** Returns the least time that each shard needs for its builds other than {@code omitted}. */
+  Map<Integer, Double> sumShardSeconds(@Nullable Build omitted) {
+    Map<Integer, Double> sums = new HashMap<>();
+    shardSeconds.forEach((build, seconds) -> sums.merge(build.shardId(), build.equals(omitted) ? 0 : seconds, Double::sum));
+    return sums;
   }
 
   /** One build cannot use the whole group. */
@@ -107,6 +123,7 @@ final class GroupForecast {
 
   void removeBuild(Build build) {
     localSeconds.remove(build);
+ shardSeconds.remove(build);
     readSeconds += computeReadSeconds(build);
   }
 

@@ -40,14 +40,24 @@ final class HostGroup {
   /** The processors that one build occupies, on its primary and in the replay. */
   private static final double PROCESSORS_PER_BUILD = 2;
 
+  /** A small host spends about a third of its processor time on its standbys. */
+  private static final double MAX_SHARD_SPEEDUP = 1.5;
+
   private static final int MAX_SAMPLE_COUNT = 4_096;
 
   /** The work that was certainly complete after {@code activeSeconds}. */
-  private record Sample(double activeSeconds, double completedWork) {}
+  private record Sample(double activeSeconds, double completedWork) {
+    Sample add(Sample other) {
+      return new Sample(activeSeconds + other.activeSeconds, completedWork + other.completedWork);
+    }
+  }
 
   private final Set<String> hosts = new HashSet<>();
   private final Map<Integer, BuildLoad> loads = new TreeMap<>();
   private final List<Sample> samples = new ArrayList<>(List.of(new Sample(0, 0)));
+  /** The totals of each shard, by id. */
+  private final Map<Integer, Sample> shardTotals = new HashMap<>();
+
   private List<Build> builds = List.of();
   private long sampledAtMillis;
   private int maxRunningCount;
@@ -78,17 +88,15 @@ final class HostGroup {
     if (builds.stream().anyMatch(build -> build.phase() != PartitionPhase.READY)) {
       Map<Long, Double> earlierWork = new HashMap<>();
       builds.forEach(build -> earlierWork.put(build.partitionId(), build.minCompletedWork()));
+      double seconds = (nowMillis - sampledAtMillis) / 1e3;
       double addedWork = 0;
       for (Build build : currentBuilds) {
-        addedWork +=
-            Math.max(
-                0, build.minCompletedWork() - earlierWork.getOrDefault(build.partitionId(), 0.0));
+        double work = Math.max(0, build.minCompletedWork() - earlierWork.getOrDefault(build.partitionId(), 0.0));
+        addedWork += work;
+        shardTotals.merge(build.shardId(), new Sample(0, work), Sample::add);
       }
-      Sample last = samples.getLast();
-      samples.add(
-          new Sample(
-              last.activeSeconds() + (nowMillis - sampledAtMillis) / 1e3,
-              last.completedWork() + addedWork));
+      listActiveShardIds().forEach(shardId -> shardTotals.merge(shardId, new Sample(seconds, 0), Sample::add));
+      samples.add(samples.getLast().add(new Sample(seconds, addedWork)));
       if (samples.size() > MAX_SAMPLE_COUNT) {
         // Halves the resolution, and keeps the first and the last sample.
         for (int index = samples.size() - 2; index > 0; index -= 2) {
@@ -149,6 +157,23 @@ final class HostGroup {
   double getMeanRate() {
     Sample last = samples.getLast();
     return last.completedWork() / Math.max(1, last.activeSeconds());
+  }
+
+  private List<Integer> listActiveShardIds() {
+    return builds.stream().filter(build -> build.phase() != PartitionPhase.READY).map(Build::shardId).distinct().toList();
+  }
+
+  /**
+   * Returns an upper bound of the work per second that one shard will reach. Its builds cannot use
+   * the other primaries' processors, but it becomes faster once its host replays none of theirs.
+   */
+  double computeMaxShardRate(int shardId, double referenceRate) {
+    Sample total = shardTotals.getOrDefault(shardId, new Sample(0, 0));
+    if (total.activeSeconds() < computeWindowSeconds(referenceRate)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double unreportedWork = builds.stream().filter(build -> build.shardId() == shardId).mapToDouble(Build::getUnreportedWork).sum();
+    return MAX_SHARD_SPEEDUP * Math.max(1, total.completedWork() + unreportedWork) / total.activeSeconds();
   }
 
   /** Returns whether {@link #computeMaxRecentRate} has a whole window. */

@@ -106,7 +106,7 @@ public final class MoveScheduler {
         // A report can precede the latest revision.
         if (targetId == null || targetId == report.shardId()) {
           boolean inPlace = targetId == null && plan.strategy() == Strategy.IN_PLACE;
-          shardBuilds.add(recordBuild(nowMillis, report.shardId(), progress, inPlace));
+          shardBuilds.add(recordBuild(nowMillis, report.shardId(), progress, targetId != null, inPlace));
         }
       }
       buildsByShard.put(report.shardId(), shardBuilds);
@@ -131,14 +131,12 @@ public final class MoveScheduler {
 
   /** A target knows the size of a partition only once its build has started. */
   private Build recordBuild(
-      long nowMillis, int shardId, PartitionProgress progress, boolean inPlace) {
+      long nowMillis, int shardId, PartitionProgress progress, boolean moved, boolean inPlace) {
     Build earlier = builds.get(progress.partitionId());
     long rowCount = Math.max(progress.totalRows(), progress.copiedRows());
     Build build =
         Build.ofProgress(
-            progress,
-            shardId,
-            rowCount == 0 && earlier != null ? earlier.rowCount() : rowCount,
+            progress, shardId, moved, rowCount == 0 && earlier != null ? earlier.rowCount() : rowCount,
             inPlace,
             earlier != null && earlier.shardId() == shardId && earlier.phase() == progress.phase()
                 ? earlier.phaseStartMillis()

@@ -1,5 +1,6 @@
 package dev.lockstep.core.move;
 
+import dev.lockstep.core.model.PartitionPhase;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.model.BuildLoad;
@@ -33,8 +34,8 @@ final class SchedulingRound {
   /** Moves start once the predicted finish is at most this multiple of their own duration away. */
   private static final double LEAD_RATIO = 2;
 
-  /** Each source takes part in the handoff, and the slowest one determines its length. */
-  private static final int MAX_RELIEVED_GROUP_COUNT = 8;
+  /** Each source takes part in the handoff, which fails if one of them is too slow. */
+  private static final int MAX_ADDED_SOURCE_COUNT = 24;
 
   /** A condition that more than one of this many groups have is the cluster's normal state. */
   private static final int GROUPS_PER_RELIEVED_GROUP = 2;
@@ -65,6 +66,7 @@ final class SchedulingRound {
   private final Map<Integer, Integer> incomingCounts = new HashMap<>();
   private final Set<GroupForecast> sourceGroups = new HashSet<>();
   private final Set<GroupForecast> relievedGroups = new HashSet<>();
+  private final Set<Integer> relievedShardIds = new HashSet<>();
   private final List<Proposal> proposals = new ArrayList<>();
   private final double bytesPerRow;
   private final double evenSeconds;
@@ -117,6 +119,7 @@ final class SchedulingRound {
       sourceGroups.add(builder);
       if (move.reason() != null) {
         relievedGroups.add(builder);
+ relievedShardIds.add(move.getSourceShardId());
       }
       builderIds.put(partitionId, move.targetShardId());
     }
@@ -265,19 +268,23 @@ final class SchedulingRound {
   }
 
   /**
-   * Returns the builds that {@code source} may lose: the least advanced first, then the largest.
+   * Returns the builds that {@code source} may lose: those of its slowest shard first, then the least
+   * advanced, then the largest.
    */
   private List<Build> listCandidates(GroupForecast source) {
     int maxGroupCount =
-        Math.clamp(forecasts.size() / GROUPS_PER_RELIEVED_GROUP, 1, MAX_RELIEVED_GROUP_COUNT);
+        Math.max(1, forecasts.size() / GROUPS_PER_RELIEVED_GROUP);
     if (!source.getIncoming().isEmpty()
         || (relievedGroups.size() >= maxGroupCount && !relievedGroups.contains(source))) {
       return List.of();
     }
+    Map<Integer, Double> shardSeconds = source.sumShardSeconds(null);
     return source.getGroup().getBuilds().stream()
         .filter(build -> build.isMovable() && !excludedPartitionIds.contains(build.partitionId()))
+        .filter(build -> relievedShardIds.size() < MAX_ADDED_SOURCE_COUNT || ownerIds.containsKey(build.partitionId()) || relievedShardIds.contains(build.shardId()))
         .sorted(
-            Comparator.comparingDouble((Build build) -> build.maxCompletedWork() / build.work())
+            Comparator.comparingDouble((Build build) -> -shardSeconds.getOrDefault(build.shardId(), 0.0))
+                .thenComparingDouble(build -> build.maxCompletedWork() / build.work())
                 .thenComparing(Build::rowCount, Comparator.reverseOrder())
                 .thenComparing(build -> !ownerIds.containsKey(build.partitionId())))
         .toList();
@@ -326,8 +333,14 @@ final class SchedulingRound {
         .filter(shardId -> !refusedTargets.contains(Map.entry(build.partitionId(), shardId)))
         .min(
             Comparator.comparingDouble(
-                    (Integer shardId) -> isBusy(build) ? -computeCapacity(shardId) : 0)
+                    (Integer shardId) -> (isBusy(build) ? 1 : countBuilds(target, shardId) + 1) / computeCapacity(shardId))
                 .thenComparing(shardId -> incomingCounts.getOrDefault(shardId, 0)));
+  }
+
+  /** Returns the unfinished builds of a shard, including those that this round has proposed. */
+  private long countBuilds(GroupForecast forecast, int shardId) {
+    return forecast.getGroup().getBuilds().stream().filter(build -> build.shardId() == shardId && build.phase() != PartitionPhase.READY).count()
+        + proposals.stream().filter(proposal -> proposal.targetShardId() == shardId).count();
   }
 
   private void addMove(GroupForecast source, Build build, GroupForecast target, String reason) {
@@ -337,6 +350,7 @@ final class SchedulingRound {
     target.addBuild(build, computeBytes(build));
     sourceGroups.add(source);
     relievedGroups.add(source);
+ relievedShardIds.add(ownerIds.getOrDefault(build.partitionId(), build.shardId()));
     excludedPartitionIds.add(build.partitionId());
     incomingCounts.merge(targetShardId, 1, Integer::sum);
     if (!ownerIds.containsKey(build.partitionId())) {

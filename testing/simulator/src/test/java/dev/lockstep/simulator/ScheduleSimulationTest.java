@@ -1,5 +1,6 @@
 package dev.lockstep.simulator;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.model.Strategy;
@@ -40,6 +41,15 @@ class ScheduleSimulationTest {
             runSeeds(
                 Setup.ofReferenceRun(12, Strategy.COPY), List.of(new Fault(1, 0.8, 0.1, 0)), true))
         .allSatisfy(result -> assertThat(result.seconds()).isLessThan(1.5 * result.evenSeconds()));
+  }
+
+  /** Their triples finish most of their work in time, and so hide them. */
+  @Test
+  void slowPrimariesOfManyTriplesAreRelieved() {
+    List<Fault> faults =
+        IntStream.range(0, 12).mapToObj(index -> new Fault(3 * index, 0, 0.25 + 0.04 * index, 0, true)).toList();
+    assertThat(runSeeds(Setup.ofReferenceRun(120, Strategy.COPY), faults, true))
+        .allSatisfy(result -> assertThat(result.seconds()).isLessThan(1.3 * result.evenSeconds()));
   }
 
   /** A move costs five index builds, so it cannot help a host of half the speed. */

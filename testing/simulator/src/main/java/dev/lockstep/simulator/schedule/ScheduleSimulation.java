@@ -63,11 +63,16 @@ public final class ScheduleSimulation {
    *
    * @param startShare when, as a share of the undisturbed duration
    * @param writesPerSecond what clients then write to its first shard
+   * @param onlyFirstShard whether only that primary lacks processors, which spares the other two
    */
-  public record Fault(int groupIndex, double startShare, double speed, double writesPerSecond) {}
+  public record Fault(int groupIndex, double startShare, double speed, double writesPerSecond, boolean onlyFirstShard) {
+    public Fault(int groupIndex, double startShare, double speed, double writesPerSecond) {
+      this(groupIndex, startShare, speed, writesPerSecond, false);
+    }
+  }
 
   /** {@code evenSeconds} divides the work among the hosts by their speed, and moves for free. */
-  public record Result(double seconds, double evenSeconds, int moveCount) {}
+  public record Result(double seconds, double evenSeconds, int moveCount, int sourceCount) {}
 
   private final Scheduler random;
   private final Setup setup;
@@ -125,7 +130,7 @@ public final class ScheduleSimulation {
                 (long) (nowSeconds * 1e3), plan, ChangeControls.DEFAULT, createReports()));
       }
     }
-    return new Result(nowSeconds, evenSeconds, plan.moves().size());
+    return new Result(nowSeconds, evenSeconds, plan.moves().size(), (int) plan.moves().stream().map(Move::getSourceShardId).distinct().count());
   }
 
   /** Returns the work that all hosts could have done. */
@@ -143,7 +148,7 @@ public final class ScheduleSimulation {
     double offeredWork = 0;
     for (int group = 0; group < hostSpeeds.length; group++) {
       double rate = setup.groupRate() * hostSpeeds[group] * getSpeed(group, seconds);
-      offeredWork += rate * seconds;
+      offeredWork += rate * seconds * (GROUP_SIZE - 1 + getShardSpeed(group * GROUP_SIZE)) / GROUP_SIZE;
       double sharerCount =
           Math.max(
               GROUP_SIZE * setup.processorCount() / 2.0,
@@ -155,7 +160,7 @@ public final class ScheduleSimulation {
             build.isMoved() && build.getPhase() != PartitionPhase.INDEXING
                 ? 0.6 * setup.groupRate() / READ_WORK_RATIO / readCount
                 : Double.POSITIVE_INFINITY;
-        build.addWork(Math.min(rate / sharerCount, readRate) * seconds);
+        build.addWork(Math.min(getShardSpeed(build.shardId) * rate / sharerCount, readRate) * seconds);
       }
     }
     return offeredWork;
@@ -179,8 +184,15 @@ public final class ScheduleSimulation {
       stolenUntilSeconds[group] = nowSeconds + random.drawInt(8_000) / 1e3;
     }
     double stolenShare = Math.clamp((stolenUntilSeconds[group] - nowSeconds) / seconds, 0, 1);
-    return listFaults(group).stream().mapToDouble(Fault::speed).min().orElse(1)
-        * (1 - stolenShare / 2);
+    return findMinSpeed(group, false) * (1 - stolenShare / 2);
+  }
+
+  private double getShardSpeed(int shardId) {
+    return shardId % GROUP_SIZE == 0 ? findMinSpeed(shardId / GROUP_SIZE, true) : 1;
+  }
+
+  private double findMinSpeed(int group, boolean onlyFirstShard) {
+    return listFaults(group).stream().filter(fault -> fault.onlyFirstShard() == onlyFirstShard).mapToDouble(Fault::speed).min().orElse(1);
   }
 
   private List<Fault> listFaults(int group) {
@@ -212,7 +224,7 @@ public final class ScheduleSimulation {
         .withLoad(
             plan.moveRevision(),
             new BuildLoad(
-                hosts, setup.processorCount(), 0, writes, Map.of(), Long.MAX_VALUE, 380, null));
+                hosts, setup.processorCount(), 1 - getShardSpeed(shardId), writes, Map.of(), Long.MAX_VALUE, 380, null));
   }
 
   private void applyProposals(List<MoveScheduler.Proposal> proposals) {
