@@ -47,6 +47,22 @@ What was wrong at first:
   as five times slower at once changed little (2.4 to 2.6).
 - The real cause was that the last builds of a slow group were assumed to get its whole rate once the others had left. A build now keeps its share.
 
+## Slow primaries
+
+[At full size](steal-aware-profile.md) the hosts were short of processors, not of disk bandwidth. That slows one primary, while the other two of its triple finish in time and hide it. Each shard now also has a finish of
+its own, from its mean rate times 1.5, and loses builds first. The limit is 24 sources instead of eight groups. Targets are chosen by their builds over their speed, and added moves read from the source's standbys.
+
+The reference run in the simulation, with three seeds. The simulation does not model the standbys' reads.
+
+| Time over an even division | Rewrite, before | Now | In place, before | Now |
+|---|---|---|---|---|
+| No fault | 1.11, 1.16, 1.16 | The same | 1.36, 1.38, 1.32 | The same |
+| One primary at 0.3 | 1.29, 1.24, 1.20 | 1.26, 1.13, 1.11 | 2.41, 2.13, 2.22 | 1.54, 1.45, 1.49 |
+| Twelve primaries at 0.25 to 0.69 | 1.62, 1.56, 1.46 | 1.17, 1.17, 1.18 | 2.34, 2.69, 2.33 | 1.69, 1.56, 1.64 |
+| One triple at 0.2 | 1.13, 1.15, 1.15 | 1.18, 1.18, 1.15 | 2.89, 2.37, 2.42 | 2.92, 2.55, 2.79 |
+
+The last row is worse, with about ten more moves in place. I suspected that targets look slow while they wait for their source, and excluded moved builds from a shard's own finish. That changed nothing.
+
 ## Hot rows
 
 The database's update rate cannot tell four rows from a million. Under a snapshot, each page of a hot row's versions adds an index entry that every later update reads. So
@@ -56,7 +72,7 @@ which a sketch of keys in the batcher would not. It runs only while a build has 
 ## Missing
 
 - A moved partition cannot return to its owner. A row over 32 MiB therefore aborts a change that would have succeeded in place.
-- Each source takes part in the handoff, so at most eight groups lose builds.
+- Each source takes part in the handoff, so at most 24 shards lose builds.
 - The tables of one decision are scheduled separately.
 
 ## A stalled build beside tiny ones

@@ -1,0 +1,27 @@
+# The order in which sources close their gates
+
+**Problem.** With 25 sources, [five of six handoffs failed](steal-aware-profile.md). Each source waits 700 ms for the decision, and its writers wait too. In the logs of those attempts:
+
+| Cause | Example |
+|---|---|
+| A source finished its running rounds after the leader's release, and closed its gate late. The first ones had given up by its vote. | Gates closed over 370 ms; the last source then needed 350 ms |
+| The leader waited only 1 s for the others, and then closed its gate without them | Shard 8 closed its gate 1.2 s after the rest |
+| One source could not drain within 500 ms | Stopping the writers took 540 ms on a host with half of its processors |
+
+The busiest shard stopped 54,000 writes a second for 320 to 650 ms in each attempt, mostly while it waited for shards with a few dozen.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Longer limits from the third attempt on | It ends the repetition, but with writes of over a second. Not built. |
+| Fewer sources | The limit of eight triples had just left the slowest shard unrelieved. |
+| A decision of its own for the quiet moves | Their copies have the new schema, so they cannot switch earlier. |
+| End all long rounds first, close the quiet gates, and close the busy ones after those have drained | Chosen |
+
+The leader now waits up to 3 s for the others, which delays no writer. If a quiet source fails, the busy ones see the vote end and never close their gates. The price is that a quiet source's writers also wait for the
+busy sources' drain, so its limit is 900 ms.
+
+A missing source still only delays the leader, and does not fail the attempt. Otherwise a source that the list names wrongly could prevent every commit.
+
+**The gain is not measured.** `HandoffSequenceTest` checks the order. In the [last quieter run](scheduled-profile.md) the busiest gate was closed for 238 ms, and [alone](busy-shard-builds.md) it needs 127.
