@@ -1,5 +1,6 @@
 package dev.lockstep.cli;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.cli.adoption.AdoptCommand;
@@ -122,7 +123,7 @@ public final class Main {
               RpcException _,
               IllegalArgumentException _,
               IllegalStateException _ ->
-              String.valueOf(failure.getMessage());
+              Objects.toString(failure.getMessage(), failure.toString());
           default -> {
             failure.printStackTrace(command.getErr());
             yield failure.toString();
