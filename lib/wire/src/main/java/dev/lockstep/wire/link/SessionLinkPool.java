@@ -1,6 +1,5 @@
 package dev.lockstep.wire.link;
 
-import dev.lockstep.wire.ConnectLimiter;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionLinkPool implements AutoCloseable {
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration HANDSHAKE_WAIT_TIMEOUT = Duration.ofMillis(ShardLink.CONNECT_TIMEOUT_MILLIS);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   /** Applies unless the agent reports a higher capacity. */
@@ -38,7 +38,7 @@ final class SessionLinkPool implements AutoCloseable {
   private final AtomicInteger capacity = new AtomicInteger(DEFAULT_CAPACITY);
   private final Semaphore admissions = new Semaphore(DEFAULT_CAPACITY, true);
   private final Semaphore describeAdmissions = new Semaphore(DESCRIBE_CAPACITY, true);
-  private final ConnectLimiter connectLimiter = new ConnectLimiter();
+  private final HandshakeQueue handshakes = new HandshakeQueue();
   private final LoadShedder shedder;
   private volatile boolean closed;
 
@@ -114,14 +114,22 @@ final class SessionLinkPool implements AutoCloseable {
   }
 
   private LinkConnection takeOrOpenLink() {
+    LinkConnection connection = pollIdleLink();
+    if (connection == null) {
+      connection = handshakes.takeOrOpen(this::pollIdleLink, this::openLink, HANDSHAKE_WAIT_TIMEOUT);
+    }
+    if (connection == null) {
+      throw new LinkException(
+          LinkException.Kind.ABORTED,
+          "connection to shard %d failed: its earlier handshakes have not ended".formatted(link.getShardId()),
+          heartbeat.getLastReplyNanos());
+    }
+    return connection;
+  }
+
+  private @Nullable LinkConnection pollIdleLink() {
     IdleLink idle = idleLinks.pollFirst();
-    if (idle != null) {
-      return idle.connection();
-    }
-    try (var _ = connectLimiter.acquirePermit()) {
-      idle = idleLinks.pollFirst();
-      return idle == null ? openLink() : idle.connection();
-    }
+    return idle == null ? null : idle.connection();
   }
 
   private LinkConnection openLink() {
