@@ -1,6 +1,5 @@
 package dev.lockstep.cli;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.cli.adoption.AdoptCommand;
@@ -35,6 +34,7 @@ import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;

@@ -13,7 +13,9 @@ import dev.lockstep.core.model.PartitionProgress;
  */
 record Build(
     long partitionId,
-    int shardId, boolean moved, PartitionPhase phase,
+    int shardId,
+    boolean moved,
+    PartitionPhase phase,
     long phaseStartMillis,
     long rowCount,
     double work,
@@ -25,7 +27,12 @@ record Build(
   private static final double INDEXED_SHARE = 0.85;
 
   static Build ofProgress(
-      PartitionProgress progress, int shardId, boolean moved, long rowCount, boolean inPlace, long startMillis) {
+      PartitionProgress progress,
+      int shardId,
+      boolean moved,
+      long rowCount,
+      boolean inPlace,
+      long startMillis) {
     double work = rowCount * (inPlace ? MovePlanner.IN_PLACE_WORK_RATIO : 1);
     double minShare =
         switch (progress.phase()) {
@@ -42,7 +49,9 @@ record Build(
         };
     return new Build(
         progress.partitionId(),
-        shardId, moved, progress.phase(),
+        shardId,
+        moved,
+        progress.phase(),
         startMillis,
         rowCount,
         work,

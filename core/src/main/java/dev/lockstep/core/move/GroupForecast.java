@@ -1,8 +1,8 @@
 package dev.lockstep.core.move;
 
-import java.util.HashMap;
 import dev.lockstep.core.model.PartitionPhase;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,14 +105,17 @@ final class GroupForecast {
         maximum = Math.max(maximum, entry.getValue());
       }
     }
-    double slowestSeconds = sumShardSeconds(omitted).values().stream().max(Double::compare).orElse(0.0);
+    double slowestSeconds =
+        sumShardSeconds(omitted).values().stream().max(Double::compare).orElse(0.0);
     return Math.max(Math.max(sum, slowestSeconds), maximum * runningCount);
   }
 
   /** Returns the least time that each shard needs for its builds other than {@code omitted}. */
   Map<Integer, Double> sumShardSeconds(@Nullable Build omitted) {
     Map<Integer, Double> sums = new HashMap<>();
-    shardSeconds.forEach((build, seconds) -> sums.merge(build.shardId(), build.equals(omitted) ? 0 : seconds, Double::sum));
+    shardSeconds.forEach(
+        (build, seconds) ->
+            sums.merge(build.shardId(), build.equals(omitted) ? 0 : seconds, Double::sum));
     return sums;
   }
 
@@ -123,7 +126,7 @@ final class GroupForecast {
 
   void removeBuild(Build build) {
     localSeconds.remove(build);
- shardSeconds.remove(build);
+    shardSeconds.remove(build);
     readSeconds += computeReadSeconds(build);
   }
 

@@ -55,6 +55,7 @@ final class HostGroup {
   private final Set<String> hosts = new HashSet<>();
   private final Map<Integer, BuildLoad> loads = new TreeMap<>();
   private final List<Sample> samples = new ArrayList<>(List.of(new Sample(0, 0)));
+
   /** The totals of each shard, by id. */
   private final Map<Integer, Sample> shardTotals = new HashMap<>();
 
@@ -91,11 +92,14 @@ final class HostGroup {
       double seconds = (nowMillis - sampledAtMillis) / 1e3;
       double addedWork = 0;
       for (Build build : currentBuilds) {
-        double work = Math.max(0, build.minCompletedWork() - earlierWork.getOrDefault(build.partitionId(), 0.0));
+        double work =
+            Math.max(
+                0, build.minCompletedWork() - earlierWork.getOrDefault(build.partitionId(), 0.0));
         addedWork += work;
         shardTotals.merge(build.shardId(), new Sample(0, work), Sample::add);
       }
-      listActiveShardIds().forEach(shardId -> shardTotals.merge(shardId, new Sample(seconds, 0), Sample::add));
+      listActiveShardIds()
+          .forEach(shardId -> shardTotals.merge(shardId, new Sample(seconds, 0), Sample::add));
       samples.add(samples.getLast().add(new Sample(seconds, addedWork)));
       if (samples.size() > MAX_SAMPLE_COUNT) {
         // Halves the resolution, and keeps the first and the last sample.
@@ -160,7 +164,11 @@ final class HostGroup {
   }
 
   private List<Integer> listActiveShardIds() {
-    return builds.stream().filter(build -> build.phase() != PartitionPhase.READY).map(Build::shardId).distinct().toList();
+    return builds.stream()
+        .filter(build -> build.phase() != PartitionPhase.READY)
+        .map(Build::shardId)
+        .distinct()
+        .toList();
   }
 
   /**
@@ -172,8 +180,14 @@ final class HostGroup {
     if (total.activeSeconds() < computeWindowSeconds(referenceRate)) {
       return Double.POSITIVE_INFINITY;
     }
-    double unreportedWork = builds.stream().filter(build -> build.shardId() == shardId).mapToDouble(Build::getUnreportedWork).sum();
-    return MAX_SHARD_SPEEDUP * Math.max(1, total.completedWork() + unreportedWork) / total.activeSeconds();
+    double unreportedWork =
+        builds.stream()
+            .filter(build -> build.shardId() == shardId)
+            .mapToDouble(Build::getUnreportedWork)
+            .sum();
+    return MAX_SHARD_SPEEDUP
+        * Math.max(1, total.completedWork() + unreportedWork)
+        / total.activeSeconds();
   }
 
   /** Returns whether {@link #computeMaxRecentRate} has a whole window. */

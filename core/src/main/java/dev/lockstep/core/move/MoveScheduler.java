@@ -106,7 +106,8 @@ public final class MoveScheduler {
         // A report can precede the latest revision.
         if (targetId == null || targetId == report.shardId()) {
           boolean inPlace = targetId == null && plan.strategy() == Strategy.IN_PLACE;
-          shardBuilds.add(recordBuild(nowMillis, report.shardId(), progress, targetId != null, inPlace));
+          shardBuilds.add(
+              recordBuild(nowMillis, report.shardId(), progress, targetId != null, inPlace));
         }
       }
       buildsByShard.put(report.shardId(), shardBuilds);
@@ -136,7 +137,10 @@ public final class MoveScheduler {
     long rowCount = Math.max(progress.totalRows(), progress.copiedRows());
     Build build =
         Build.ofProgress(
-            progress, shardId, moved, rowCount == 0 && earlier != null ? earlier.rowCount() : rowCount,
+            progress,
+            shardId,
+            moved,
+            rowCount == 0 && earlier != null ? earlier.rowCount() : rowCount,
             inPlace,
             earlier != null && earlier.shardId() == shardId && earlier.phase() == progress.phase()
                 ? earlier.phaseStartMillis()

@@ -1,11 +1,11 @@
 package dev.lockstep.core.move;
 
-import dev.lockstep.core.model.PartitionPhase;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.model.BuildLoad;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Move;
+import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.move.MoveScheduler.Proposal;
 import java.util.ArrayList;
@@ -119,7 +119,7 @@ final class SchedulingRound {
       sourceGroups.add(builder);
       if (move.reason() != null) {
         relievedGroups.add(builder);
- relievedShardIds.add(move.getSourceShardId());
+        relievedShardIds.add(move.getSourceShardId());
       }
       builderIds.put(partitionId, move.targetShardId());
     }
@@ -268,12 +268,11 @@ final class SchedulingRound {
   }
 
   /**
-   * Returns the builds that {@code source} may lose: those of its slowest shard first, then the least
-   * advanced, then the largest.
+   * Returns the builds that {@code source} may lose: those of its slowest shard first, then the
+   * least advanced, then the largest.
    */
   private List<Build> listCandidates(GroupForecast source) {
-    int maxGroupCount =
-        Math.max(1, forecasts.size() / GROUPS_PER_RELIEVED_GROUP);
+    int maxGroupCount = Math.max(1, forecasts.size() / GROUPS_PER_RELIEVED_GROUP);
     if (!source.getIncoming().isEmpty()
         || (relievedGroups.size() >= maxGroupCount && !relievedGroups.contains(source))) {
       return List.of();
@@ -281,9 +280,14 @@ final class SchedulingRound {
     Map<Integer, Double> shardSeconds = source.sumShardSeconds(null);
     return source.getGroup().getBuilds().stream()
         .filter(build -> build.isMovable() && !excludedPartitionIds.contains(build.partitionId()))
-        .filter(build -> relievedShardIds.size() < MAX_ADDED_SOURCE_COUNT || ownerIds.containsKey(build.partitionId()) || relievedShardIds.contains(build.shardId()))
+        .filter(
+            build ->
+                relievedShardIds.size() < MAX_ADDED_SOURCE_COUNT
+                    || ownerIds.containsKey(build.partitionId())
+                    || relievedShardIds.contains(build.shardId()))
         .sorted(
-            Comparator.comparingDouble((Build build) -> -shardSeconds.getOrDefault(build.shardId(), 0.0))
+            Comparator.comparingDouble(
+                    (Build build) -> -shardSeconds.getOrDefault(build.shardId(), 0.0))
                 .thenComparingDouble(build -> build.maxCompletedWork() / build.work())
                 .thenComparing(Build::rowCount, Comparator.reverseOrder())
                 .thenComparing(build -> !ownerIds.containsKey(build.partitionId())))
@@ -333,13 +337,17 @@ final class SchedulingRound {
         .filter(shardId -> !refusedTargets.contains(Map.entry(build.partitionId(), shardId)))
         .min(
             Comparator.comparingDouble(
-                    (Integer shardId) -> (isBusy(build) ? 1 : countBuilds(target, shardId) + 1) / computeCapacity(shardId))
+                    (Integer shardId) ->
+                        (isBusy(build) ? 1 : countBuilds(target, shardId) + 1)
+                            / computeCapacity(shardId))
                 .thenComparing(shardId -> incomingCounts.getOrDefault(shardId, 0)));
   }
 
   /** Returns the unfinished builds of a shard, including those that this round has proposed. */
   private long countBuilds(GroupForecast forecast, int shardId) {
-    return forecast.getGroup().getBuilds().stream().filter(build -> build.shardId() == shardId && build.phase() != PartitionPhase.READY).count()
+    return forecast.getGroup().getBuilds().stream()
+            .filter(build -> build.shardId() == shardId && build.phase() != PartitionPhase.READY)
+            .count()
         + proposals.stream().filter(proposal -> proposal.targetShardId() == shardId).count();
   }
 
@@ -350,7 +358,7 @@ final class SchedulingRound {
     target.addBuild(build, computeBytes(build));
     sourceGroups.add(source);
     relievedGroups.add(source);
- relievedShardIds.add(ownerIds.getOrDefault(build.partitionId(), build.shardId()));
+    relievedShardIds.add(ownerIds.getOrDefault(build.partitionId(), build.shardId()));
     excludedPartitionIds.add(build.partitionId());
     incomingCounts.merge(targetShardId, 1, Integer::sum);
     if (!ownerIds.containsKey(build.partitionId())) {

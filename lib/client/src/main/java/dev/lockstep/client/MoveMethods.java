@@ -46,7 +46,8 @@ public final class MoveMethods {
   public record HandoffSource(String changeId, int shardId) {}
 
   /** A request of {@code source} to {@code leader}. Both belong to one change or group. */
-  public record JoinRequest(HandoffSource leader, int voteAttempt, HandoffSource source, HandoffStage stage) {}
+  public record JoinRequest(
+      HandoffSource leader, int voteAttempt, HandoffSource source, HandoffStage stage) {}
 
   /** What a source has reached. The leader ends a stage when all have. */
   public enum HandoffStage {

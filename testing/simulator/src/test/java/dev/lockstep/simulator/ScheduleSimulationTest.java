@@ -1,6 +1,5 @@
 package dev.lockstep.simulator;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.model.Strategy;
@@ -10,6 +9,7 @@ import dev.lockstep.simulator.schedule.ScheduleSimulation.Fault;
 import dev.lockstep.simulator.schedule.ScheduleSimulation.Result;
 import dev.lockstep.simulator.schedule.ScheduleSimulation.Setup;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,7 +47,9 @@ class ScheduleSimulationTest {
   @Test
   void slowPrimariesOfManyTriplesAreRelieved() {
     List<Fault> faults =
-        IntStream.range(0, 12).mapToObj(index -> new Fault(3 * index, 0, 0.25 + 0.04 * index, 0, true)).toList();
+        IntStream.range(0, 12)
+            .mapToObj(index -> new Fault(3 * index, 0, 0.25 + 0.04 * index, 0, true))
+            .toList();
     assertThat(runSeeds(Setup.ofReferenceRun(120, Strategy.COPY), faults, true))
         .allSatisfy(result -> assertThat(result.seconds()).isLessThan(1.3 * result.evenSeconds()));
   }

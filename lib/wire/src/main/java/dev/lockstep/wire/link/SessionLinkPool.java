@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionLinkPool implements AutoCloseable {
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration HANDSHAKE_WAIT_TIMEOUT = Duration.ofMillis(ShardLink.CONNECT_TIMEOUT_MILLIS);
+  private static final Duration HANDSHAKE_WAIT_TIMEOUT =
+      Duration.ofMillis(ShardLink.CONNECT_TIMEOUT_MILLIS);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   /** Applies unless the agent reports a higher capacity. */
@@ -116,12 +117,14 @@ final class SessionLinkPool implements AutoCloseable {
   private LinkConnection takeOrOpenLink() {
     LinkConnection connection = pollIdleLink();
     if (connection == null) {
-      connection = handshakes.takeOrOpen(this::pollIdleLink, this::openLink, HANDSHAKE_WAIT_TIMEOUT);
+      connection =
+          handshakes.takeOrOpen(this::pollIdleLink, this::openLink, HANDSHAKE_WAIT_TIMEOUT);
     }
     if (connection == null) {
       throw new LinkException(
           LinkException.Kind.ABORTED,
-          "connection to shard %d failed: its earlier handshakes have not ended".formatted(link.getShardId()),
+          "connection to shard %d failed: its earlier handshakes have not ended"
+              .formatted(link.getShardId()),
           heartbeat.getLastReplyNanos());
     }
     return connection;

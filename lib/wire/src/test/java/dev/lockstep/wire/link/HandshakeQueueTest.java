@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -55,10 +54,12 @@ class HandshakeQueueTest {
   void waitersShareAFailureAndALaterRequestTriesAgain() {
     succeeds.complete(false);
 
-    assertThat(waiters).allSatisfy(waiter -> assertThatThrownBy(waiter::join).hasMessageContaining("refused"));
+    assertThat(waiters)
+        .allSatisfy(waiter -> assertThatThrownBy(waiter::join).hasMessageContaining("refused"));
     assertThat(handshakeCount).hasValue(2);
     HandshakeQueue failed = new HandshakeQueue();
-    assertThatThrownBy(() -> failed.takeOrOpen(pool::poll, this::runHandshake, TIMEOUT)).isInstanceOf(LinkException.class);
+    assertThatThrownBy(() -> failed.takeOrOpen(pool::poll, this::runHandshake, TIMEOUT))
+        .isInstanceOf(LinkException.class);
     assertThat(failed.takeOrOpen(pool::poll, () -> "new", TIMEOUT)).isEqualTo("new");
   }
 

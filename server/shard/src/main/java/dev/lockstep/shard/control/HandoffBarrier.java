@@ -13,7 +13,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
-/** Where the other sources of one vote attempt wait for its {@link HandoffSequence}. Thread-safe. */
+/**
+ * Where the other sources of one vote attempt wait for its {@link HandoffSequence}. Thread-safe.
+ */
 final class HandoffBarrier {
   /** The longest wait of one call. */
   static final Duration TIMEOUT = Duration.ofMillis(500);

@@ -25,17 +25,26 @@ record HandoffOrder(List<HandoffSource> sources, Set<HandoffSource> plannedSourc
     List<Intent> members =
         (group == null ? List.of(intent.changeId()) : group.changeIds())
             .stream()
-                .flatMap(id -> id.equals(intent.changeId()) ? Stream.of(intent) : findIntent.apply(id).stream())
+                .flatMap(
+                    id ->
+                        id.equals(intent.changeId())
+                            ? Stream.of(intent)
+                            : findIntent.apply(id).stream())
                 .toList();
     List<HandoffSource> planned = listSources(members, move -> !move.isAdded());
     return new HandoffOrder(
-        Stream.concat(planned.stream(), listSources(members, Move::isAdded).stream()).distinct().toList(),
+        Stream.concat(planned.stream(), listSources(members, Move::isAdded).stream())
+            .distinct()
+            .toList(),
         Set.copyOf(planned));
   }
 
   private static List<HandoffSource> listSources(List<Intent> members, Predicate<Move> filter) {
     return members.stream()
-        .flatMap(member -> listSourceIds(member.plan(), filter).map(shardId -> new HandoffSource(member.changeId(), shardId)))
+        .flatMap(
+            member ->
+                listSourceIds(member.plan(), filter)
+                    .map(shardId -> new HandoffSource(member.changeId(), shardId)))
         .toList();
   }
 
@@ -52,6 +61,8 @@ record HandoffOrder(List<HandoffSource> sources, Set<HandoffSource> plannedSourc
 
   /** Returns whether {@code source} has only added moves, and precedes a busier source. */
   boolean isEarly(HandoffSource source) {
-    return !plannedSources.isEmpty() && sources.contains(source) && !plannedSources.contains(source);
+    return !plannedSources.isEmpty()
+        && sources.contains(source)
+        && !plannedSources.contains(source);
   }
 }

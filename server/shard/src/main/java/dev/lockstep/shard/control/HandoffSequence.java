@@ -1,6 +1,5 @@
 package dev.lockstep.shard.control;
 
-import java.util.function.LongSupplier;
 import dev.lockstep.client.MoveMethods.HandoffSource;
 import dev.lockstep.client.MoveMethods.HandoffStage;
 import dev.lockstep.core.model.ProtocolTimeouts;
@@ -8,6 +7,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Selects the time at which one source closes its gate. The writers of each source wait for the
@@ -57,7 +57,7 @@ final class HandoffSequence {
   private final Leader leader;
   private final BooleanSupplier hasVoteEnded;
   private final LongSupplier clock;
- private final long startNanos;
+  private final long startNanos;
   private long shortestRoundNanos = Long.MAX_VALUE;
   private long lastRoundNanos;
 
@@ -66,12 +66,15 @@ final class HandoffSequence {
       HandoffOrder order,
       Rounds rounds,
       Leader leader,
-      BooleanSupplier hasVoteEnded, LongSupplier clock) {
+      BooleanSupplier hasVoteEnded,
+      LongSupplier clock) {
     this.self = self;
     this.order = order;
     this.rounds = rounds;
     this.leader = leader;
-    this.hasVoteEnded = hasVoteEnded; this.clock = clock; this.startNanos = clock.getAsLong();
+    this.hasVoteEnded = hasVoteEnded;
+    this.clock = clock;
+    this.startNanos = clock.getAsLong();
   }
 
   /**
@@ -129,7 +132,8 @@ final class HandoffSequence {
     barrier.releaseStage(HandoffStage.EARLY_IDLE);
     // An early source whose drain fails ends the vote within this time.
     Duration drainDeadline = getElapsed().plusMillis(ProtocolTimeouts.HANDOFF_DECISION_MILLIS);
-    runRoundsUntil(() -> barrier.haveArrived(HandoffStage.DRAINED, early) || hasElapsed(drainDeadline));
+    runRoundsUntil(
+        () -> barrier.haveArrived(HandoffStage.DRAINED, early) || hasElapsed(drainDeadline));
   }
 
   private void followLeader() throws SQLException, InterruptedException {
@@ -151,7 +155,9 @@ final class HandoffSequence {
   }
 
   private void joinStage(HandoffStage stage) {
-    while (!hasElapsed(RELEASE_TIMEOUT) && !hasVoteEnded.getAsBoolean() && !leader.joinStage(stage)) {}
+    while (!hasElapsed(RELEASE_TIMEOUT)
+        && !hasVoteEnded.getAsBoolean()
+        && !leader.joinStage(stage)) {}
   }
 
   private void runRoundsUntil(BooleanSupplier condition) throws SQLException, InterruptedException {

@@ -1,6 +1,5 @@
 package dev.lockstep.shard.control;
 
-import java.util.function.BooleanSupplier;
 import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.MoveMethods.HandoffSource;
 import dev.lockstep.core.SqlState;
@@ -17,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,8 +35,6 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
   /** The rounds of the other targets would take processors from the busiest partition's. */
   private static final Duration QUIET_ROUND_INTERVAL = Duration.ofMillis(100);
 
-  
-
   /** Returns the shards that replay the logs of this one, that of the busiest partition first. */
   static List<Integer> listTargetIds(Intent intent) {
     return Stream.concat(
@@ -53,7 +51,10 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
         self,
         order,
         new OpenGateRounds(this),
-        stage -> joinStage(new MoveMethods.JoinRequest(order.getLeader(), voteAttempt, self, stage)), hasVoteEnded, System::nanoTime);
+        stage ->
+            joinStage(new MoveMethods.JoinRequest(order.getLeader(), voteAttempt, self, stage)),
+        hasVoteEnded,
+        System::nanoTime);
   }
 
   private static final class OpenGateRounds implements HandoffSequence.Rounds {
@@ -69,7 +70,8 @@ record SourceDrain(MovePeers peers, Intent intent, int voteAttempt, String serve
           startCalls(
               targetIds.stream()
                   .skip(1)
-                  .<Callable<Boolean>>map(targetId -> () -> drain.drainPeriodically(targetId, ending))
+                  .<Callable<Boolean>>map(
+                      targetId -> () -> drain.drainPeriodically(targetId, ending))
                   .toList());
     }
 

@@ -127,7 +127,8 @@ record SourceHandoff(
           new SourceDrain(peers, change.getIntent(), voteAttempt, source.readServerRun());
       BooleanSupplier hasVoteEnded = () -> change.getRecord().phase() != ChangePhase.VOTING;
       HandoffSequence sequence =
-          drain.startSequence(HandoffOrder.ofIntent(change.getIntent(), this::findIntent), hasVoteEnded);
+          drain.startSequence(
+              HandoffOrder.ofIntent(change.getIntent(), this::findIntent), hasVoteEnded);
       sequence.runRounds(getBarrier(changeId, voteAttempt));
       if (hasVoteEnded.getAsBoolean()) {
         throw new SQLException("the vote has ended", SqlState.NOT_IN_PREREQUISITE_STATE);
@@ -137,7 +138,7 @@ record SourceHandoff(
       long stoppedMillis = gate.getClosedMillis();
       drain.drainWithClosedGate(gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS));
       sequence.reportDrain();
- long drainedMillis = gate.getClosedMillis();
+      long drainedMillis = gate.getClosedMillis();
 
       change.setHandedOff(true);
       // A metadata recovery commits the change only if every source has this record.
@@ -150,18 +151,14 @@ record SourceHandoff(
       drain.confirmReplication(gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS));
       long recordedMillis = gate.getClosedMillis();
       CommandResult result =
-          castVote(
-              changeId,
-              voteAttempt,
-              gate.getRemainingTime(sequence.getDecisionMillis()));
+          castVote(changeId, voteAttempt, gate.getRemainingTime(sequence.getDecisionMillis()));
       long votedMillis = gate.getClosedMillis();
       if (result instanceof CommandResult.ChangeResult(Change voted)
           && voted.phase() != ChangePhase.VOTING
           && !state.awaitCondition(hasVoteEnded, WATCHER_TIMEOUT)) {
         views.refreshView();
       }
-      state.awaitCondition(
-          hasVoteEnded, gate.getRemainingTime(sequence.getDecisionMillis()));
+      state.awaitCondition(hasVoteEnded, gate.getRemainingTime(sequence.getDecisionMillis()));
       LOG.info(
           "change={} shard={} handoff: writers ended after {} ms, drained after {} ms, recorded"
               + " after {} ms, voted after {} ms, phase {} after {} ms",

@@ -1,32 +1,32 @@
 package dev.lockstep.shard.control;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Callable;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.ArrayList;
-import java.time.Duration;
-import dev.lockstep.client.MoveMethods.HandoffStage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.client.MoveMethods.HandoffSource;
+import dev.lockstep.client.MoveMethods.HandoffStage;
 import dev.lockstep.core.model.ChangeGroup;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HandoffSequenceTest {
@@ -34,7 +34,8 @@ class HandoffSequenceTest {
   private static final HandoffSource BUSY = new HandoffSource("change", 0);
   private static final HandoffSource NEIGHBOR = new HandoffSource("change", 1);
   private static final HandoffSource ADDED = new HandoffSource("change", 5);
-  private static final HandoffOrder ORDER = new HandoffOrder(List.of(BUSY, NEIGHBOR, ADDED), Set.of(BUSY, NEIGHBOR));
+  private static final HandoffOrder ORDER =
+      new HandoffOrder(List.of(BUSY, NEIGHBOR, ADDED), Set.of(BUSY, NEIGHBOR));
 
   private final HandoffBarrier barrier = new HandoffBarrier();
   private final List<String> events = new CopyOnWriteArrayList<>();
@@ -99,7 +100,13 @@ class HandoffSequenceTest {
     List<Callable<Void>> sources = new ArrayList<>();
     for (HandoffSource source : ORDER.sources()) {
       HandoffSequence sequence =
-          new HandoffSequence(source, ORDER, new CountedRounds(source), stage -> joinStage(stage, source), voteEnded::get, clockNanos::get);
+          new HandoffSequence(
+              source,
+              ORDER,
+              new CountedRounds(source),
+              stage -> joinStage(stage, source),
+              voteEnded::get,
+              clockNanos::get);
       sources.add(
           () -> {
             sequence.runRounds(source.equals(BUSY) ? barrier : new HandoffBarrier());
@@ -130,13 +137,18 @@ class HandoffSequenceTest {
   void onlyAddedSourcesBesideAPlannedOneAreEarly() {
     Intent planned = createMember("group", 0, 1);
     List<Move> added =
-        createMember("group", 5, 1).plan().moves().stream().map(move -> move.withReason("slow")).toList();
+        createMember("group", 5, 1).plan().moves().stream()
+            .map(move -> move.withReason("slow"))
+            .toList();
     List<Move> all = Stream.concat(planned.plan().moves().stream(), added.stream()).toList();
 
     HandoffOrder mixed = HandoffOrder.ofIntent(createMember("group", all), _ -> Optional.empty());
-    HandoffOrder onlyAdded = HandoffOrder.ofIntent(createMember("group", added), _ -> Optional.empty());
+    HandoffOrder onlyAdded =
+        HandoffOrder.ofIntent(createMember("group", added), _ -> Optional.empty());
 
-    assertThat(mixed.sources()).filteredOn(mixed::isEarly).containsExactly(new HandoffSource("group", 5));
+    assertThat(mixed.sources())
+        .filteredOn(mixed::isEarly)
+        .containsExactly(new HandoffSource("group", 5));
     assertThat(onlyAdded.sources()).hasSize(2).noneMatch(onlyAdded::isEarly);
   }
 
@@ -149,7 +161,8 @@ class HandoffSequenceTest {
             "group#3", createMember("group#3", 2));
 
     for (Intent member : members.values()) {
-      assertThat(HandoffOrder.ofIntent(member, id -> Optional.ofNullable(members.get(id))).sources())
+      assertThat(
+              HandoffOrder.ofIntent(member, id -> Optional.ofNullable(members.get(id))).sources())
           .containsExactly(
               new HandoffSource("group#2", 2),
               new HandoffSource("group#2", 1),
@@ -165,7 +178,10 @@ class HandoffSequenceTest {
     assertThat(barrier.arriveAndAwait(HandoffStage.STARTED, arrived)).isTrue();
 
     assertThat(barrier.haveArrived(HandoffStage.STARTED, List.of(arrived))).isTrue();
-    assertThat(barrier.haveArrived(HandoffStage.STARTED, List.of(arrived, new HandoffSource("group#2", 1)))).isFalse();
+    assertThat(
+            barrier.haveArrived(
+                HandoffStage.STARTED, List.of(arrived, new HandoffSource("group#2", 1))))
+        .isFalse();
   }
 
   private static Intent createMember(String changeId, int... sourceShardIds) {

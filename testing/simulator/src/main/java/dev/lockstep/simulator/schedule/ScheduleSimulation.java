@@ -65,7 +65,12 @@ public final class ScheduleSimulation {
    * @param writesPerSecond what clients then write to its first shard
    * @param onlyFirstShard whether only that primary lacks processors, which spares the other two
    */
-  public record Fault(int groupIndex, double startShare, double speed, double writesPerSecond, boolean onlyFirstShard) {
+  public record Fault(
+      int groupIndex,
+      double startShare,
+      double speed,
+      double writesPerSecond,
+      boolean onlyFirstShard) {
     public Fault(int groupIndex, double startShare, double speed, double writesPerSecond) {
       this(groupIndex, startShare, speed, writesPerSecond, false);
     }
@@ -130,7 +135,11 @@ public final class ScheduleSimulation {
                 (long) (nowSeconds * 1e3), plan, ChangeControls.DEFAULT, createReports()));
       }
     }
-    return new Result(nowSeconds, evenSeconds, plan.moves().size(), (int) plan.moves().stream().map(Move::getSourceShardId).distinct().count());
+    return new Result(
+        nowSeconds,
+        evenSeconds,
+        plan.moves().size(),
+        (int) plan.moves().stream().map(Move::getSourceShardId).distinct().count());
   }
 
   /** Returns the work that all hosts could have done. */
@@ -148,7 +157,8 @@ public final class ScheduleSimulation {
     double offeredWork = 0;
     for (int group = 0; group < hostSpeeds.length; group++) {
       double rate = setup.groupRate() * hostSpeeds[group] * getSpeed(group, seconds);
-      offeredWork += rate * seconds * (GROUP_SIZE - 1 + getShardSpeed(group * GROUP_SIZE)) / GROUP_SIZE;
+      offeredWork +=
+          rate * seconds * (GROUP_SIZE - 1 + getShardSpeed(group * GROUP_SIZE)) / GROUP_SIZE;
       double sharerCount =
           Math.max(
               GROUP_SIZE * setup.processorCount() / 2.0,
@@ -160,7 +170,8 @@ public final class ScheduleSimulation {
             build.isMoved() && build.getPhase() != PartitionPhase.INDEXING
                 ? 0.6 * setup.groupRate() / READ_WORK_RATIO / readCount
                 : Double.POSITIVE_INFINITY;
-        build.addWork(Math.min(getShardSpeed(build.shardId) * rate / sharerCount, readRate) * seconds);
+        build.addWork(
+            Math.min(getShardSpeed(build.shardId) * rate / sharerCount, readRate) * seconds);
       }
     }
     return offeredWork;
@@ -192,7 +203,11 @@ public final class ScheduleSimulation {
   }
 
   private double findMinSpeed(int group, boolean onlyFirstShard) {
-    return listFaults(group).stream().filter(fault -> fault.onlyFirstShard() == onlyFirstShard).mapToDouble(Fault::speed).min().orElse(1);
+    return listFaults(group).stream()
+        .filter(fault -> fault.onlyFirstShard() == onlyFirstShard)
+        .mapToDouble(Fault::speed)
+        .min()
+        .orElse(1);
   }
 
   private List<Fault> listFaults(int group) {
@@ -224,7 +239,14 @@ public final class ScheduleSimulation {
         .withLoad(
             plan.moveRevision(),
             new BuildLoad(
-                hosts, setup.processorCount(), 1 - getShardSpeed(shardId), writes, Map.of(), Long.MAX_VALUE, 380, null));
+                hosts,
+                setup.processorCount(),
+                1 - getShardSpeed(shardId),
+                writes,
+                Map.of(),
+                Long.MAX_VALUE,
+                380,
+                null));
   }
 
   private void applyProposals(List<MoveScheduler.Proposal> proposals) {

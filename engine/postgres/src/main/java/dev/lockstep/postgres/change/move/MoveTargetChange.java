@@ -293,7 +293,9 @@ public final class MoveTargetChange extends ForwardingChange implements TargetCh
                     peers, shardId, incomingLayout, new SessionSettings(intent.plan().settings()))),
         layout.qualifyLive(move.partition().name()),
         isBusiest(move) ? urgentReadPermits : readPermits,
-        Math.max(1, sourceMoves.size()), isBusiest(move), move.isAdded());
+        Math.max(1, sourceMoves.size()),
+        isBusiest(move),
+        move.isAdded());
   }
 
   /** The submitted plan lists a source's busiest partition first, whichever target it has now. */

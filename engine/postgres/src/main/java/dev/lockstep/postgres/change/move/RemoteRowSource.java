@@ -81,7 +81,7 @@ final class RemoteRowSource implements RowSource {
   private final Semaphore readPermits;
   private final int sourceMoveCount;
   private final boolean urgent;
- private final boolean sparesPrimary;
+  private final boolean sparesPrimary;
   private volatile @Nullable ReadPlan plan;
 
   /** When a standby was last caught up, or the first plan was made. */
@@ -100,12 +100,14 @@ final class RemoteRowSource implements RowSource {
       String table,
       Semaphore readPermits,
       int sourceMoveCount,
-      boolean urgent, boolean sparesPrimary) {
+      boolean urgent,
+      boolean sparesPrimary) {
     this.servers = servers;
     this.table = table;
     this.readPermits = readPermits;
     this.sourceMoveCount = sourceMoveCount;
-    this.urgent = urgent; this.sparesPrimary = sparesPrimary;
+    this.urgent = urgent;
+    this.sparesPrimary = sparesPrimary;
   }
 
   @Override

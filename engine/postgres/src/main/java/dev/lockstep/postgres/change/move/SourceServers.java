@@ -118,7 +118,9 @@ final class SourceServers implements AutoCloseable {
   ReadPlan planReads(boolean sparesPrimary) throws SQLException, InterruptedException {
     PeerServers.ShardServers servers = peers.describeServers(shardId);
     List<String> names =
-        servers.standbyNames().isEmpty() || !(sparesPrimary || isBusy()) ? List.of() : servers.standbyNames();
+        servers.standbyNames().isEmpty() || !(sparesPrimary || isBusy())
+            ? List.of()
+            : servers.standbyNames();
     return new ReadPlan(
         names.isEmpty()
             ? new Position(0, 0)
