@@ -52,6 +52,6 @@ The limit is PostgreSQL's own time for B on the 2-core hosts, after the run, whe
    Slow shards 49 and 93 were chosen as targets, because their triples looked healthy. All three [are changed](move-scheduler.md#slow-primaries), and only simulated since.
 3. **Five of six handoffs failed,** which cost 72 s and stopped the busiest shard's writers each time. The 25 sources now [close their gates in order](handoff-order.md); that has not run at this size.
 4. **One switchover stalled the whole table.** Shard 3, with 570 writes/s on two cores, counted as slow at second 138 and handed over to a host that was saturated too. There its outgoing moves started again, the promotion's checkpoint ran, and
-   the server reached its connection limit. Its clients got almost no processor time for about 50 s. The benchmark's 6,000 connections all came to wait for that shard, so every write was 25 to 36 s late until after the commit. I did not find
-   where in the agent they waited. **This is not fixed.**
+   the server reached its connection limit. Its clients got almost no processor time for about 50 s. The benchmark's 6,000 connections all came to wait for that shard, so every write was 25 to 36 s late until after the commit. The gateways'
+   [connection attempts](connection-bursts.md) reproduce that on a triple, and are now limited.
 5. **25 hosts suspended their bulk work, 42 times,** although that now requires writes of 200 ms.
