@@ -25,3 +25,8 @@ busy sources' drain, so its limit is 900 ms.
 A missing source still only delays the leader, and does not fail the attempt. Otherwise a source that the list names wrongly could prevent every commit.
 
 **The gain is not measured.** `HandoffSequenceTest` checks the order. In the [last quieter run](scheduled-profile.md) the busiest gate was closed for 238 ms, and [alone](busy-shard-builds.md) it needs 127.
+
+## With a slow disk
+
+**Question.** Do added moves and the ordered handoff work over a network, beside a busy source, and what does a disk of 15 MiB/s cost a rewrite? That needs disks of their own and enough triples to receive the builds:
+24 shards, of which the first and the last triple have eight cores, at 30,000 writes/s.
