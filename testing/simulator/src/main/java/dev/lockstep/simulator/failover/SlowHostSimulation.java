@@ -112,8 +112,13 @@ public final class SlowHostSimulation {
     preferredHost.bytesPerSecond = 15 << 20;
     preferredHost.slowWriteMillis = 50L + scheduler.drawInt(150);
     preferredHost.slowFlushMillis = 60;
-    checkInvariant(!runUntilSuspension(), "a host suspended bulk work for a slight delay");
-    checkElectionCount(0, "a host failed over for a slight delay");
+    long term = simulation.getPlacement().term();
+    checkInvariant(
+        !runUntilSuspension(OBSERVATION_MILLIS), "a host suspended bulk work for a slight delay");
+    checkInvariant(
+        simulation.getPlacement().term() == term,
+        "a host failed over for a slight delay",
+        simulation.getPlacement());
   }
 
   private void delayWritesOnEveryHost() {
@@ -180,13 +185,13 @@ public final class SlowHostSimulation {
   }
 
   private void awaitSuspension() {
-    checkInvariant(runUntilSuspension(), "a slow host did not suspend bulk work");
+    checkInvariant(
+        runUntilSuspension(SUSPENSION_TIMEOUT_MILLIS), "a slow host did not suspend bulk work");
   }
 
-  private boolean runUntilSuspension() {
+  private boolean runUntilSuspension(long timeoutMillis) {
     return scheduler.runUntil(
-        () -> preferredHost.state.suspendsBulkWork(preferred.getMonotonicMillis()),
-        SUSPENSION_TIMEOUT_MILLIS);
+        () -> preferredHost.state.suspendsBulkWork(preferred.getMonotonicMillis()), timeoutMillis);
   }
 
   private void awaitHandover(long timeoutMillis) {
