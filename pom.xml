@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.lockstep</groupId>
   <artifactId>lockstep</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Atomic online schema changes across the shards of a partitioned PostgreSQL table</description>
   <licenses>

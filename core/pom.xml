@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.lockstep</groupId>
     <artifactId>lockstep</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>lockstep-core</artifactId>
   <description>Records and protocol state machines, with no I/O, clock or threads</description>
