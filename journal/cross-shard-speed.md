@@ -7,7 +7,7 @@ partitions, catalog queries.
 **Method.** One cluster of 3 shards on tmpfs had an old and a new gateway. Each statement alternated
 between them and a plain PostgreSQL 15. Figures are medians in ms, of 3 runs for large inputs, 7 for
 catalogs of 2,000 partitions and 3 s of runs for the others. The machine was shared (load average 20 to 70
-on 32 cores), so compare only within a row. [docs/sql.md](../docs/sql.md#speed) has the current figures.
+on 32 cores), so compare only within a row. [component-measurements.md](component-measurements.md#sql-through-a-gateway) has later figures.
 
 | Change | Case | Before | After | PostgreSQL |
 |---|---|--:|--:|--:|

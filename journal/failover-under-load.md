@@ -19,7 +19,7 @@ been silent for 1.8 s has not renewed its lease either.
 | Log lease renewals | 240 Raft entries/s at 120 shards |
 | Each metadata replica remembers when a shard last asked; the new primary asks all | Chosen. No durable state; with a replica down it waits as before |
 
-At about 55,000 rows/s ([command](../docs/replication.md#measurements)), alternating:
+At about 55,000 rows/s ([command](component-measurements.md#the-slowest-write-at-a-failover)), alternating:
 
 | | Election opened until serving | Slowest write |
 |---|--:|--:|

@@ -30,7 +30,7 @@ another error.
 
 Latency was poor: p50 7.0 s and p99 55 s during the change. A write took 23 ms before any fault, so
 192 connections had little capacity above the offered rate, and each outage left a backlog. With 500
-connections a single failover's backlog drained; see [the figures](../docs/replication.md#measurements).
+connections a single failover's backlog drained; see [the figures](component-measurements.md#the-slowest-write-at-a-failover).
 
 ## What the first attempt found
 
