@@ -9,6 +9,7 @@ import os
 import queue
 import re
 import shlex
+import socket
 import subprocess
 import sys
 import threading
@@ -16,6 +17,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+
+sys.dont_write_bytecode = True
+from supervise_case import LEAK_PREFIX  # noqa: E402
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 ROOT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
@@ -70,7 +74,8 @@ def run_case(case: Case, base_port: int, log_directory: Path, durations: dict[st
     start_time = time.monotonic()
     with log_file.open("w") as log:
         exit_code = subprocess.call(
-            ["timeout", str(TIMEOUT_SECONDS), sys.executable, "-B", SCRIPT_DIRECTORY / case.command[0]]
+            [sys.executable, SCRIPT_DIRECTORY / "supervise_case.py"]
+            + ["timeout", str(TIMEOUT_SECONDS), sys.executable, "-B", SCRIPT_DIRECTORY / case.command[0]]
             + case.command[1:],
             stdin=subprocess.DEVNULL,
             stdout=log,
@@ -89,8 +94,37 @@ def run_case(case: Case, base_port: int, log_directory: Path, durations: dict[st
     )
     if status == "failed":
         summary = "\n".join([f"[ERROR]   Case {summary}", *(f"    {line[:300]}" for line in output.splitlines()[-25:])])
+    else:
+        summary = "\n    ".join([summary, *(line for line in output.splitlines() if line.startswith(LEAK_PREFIX))])
     print(summary, flush=True)
     return status
+
+
+def find_used_port(base_port: int) -> int | None:
+    """Returns the first port of the range at base_port that has a listener on any local address."""
+    for port in range(base_port, base_port + PORTS_PER_JOB):
+        with socket.socket() as probe:
+            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # Ignores connections in TIME_WAIT.
+            try:
+                probe.bind(("", port))
+            except OSError:
+                return port
+    return None
+
+
+def take_free_range(base_ports: queue.Queue[int]) -> int:
+    """Removes and returns the first of base_ports whose whole range is free. Waits for one up to TIMEOUT_SECONDS."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    reported_ports = set()
+    while (used_port := find_used_port(base_port := base_ports.get())) is not None:
+        base_ports.put(base_port)
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"no port range became free within {TIMEOUT_SECONDS} s: port {used_port} is in use")
+        if used_port not in reported_ports:
+            reported_ports.add(used_port)
+            print(f"reproducers: skipping the range at {base_port} while port {used_port} is in use", flush=True)
+        time.sleep(0.2)
+    return base_port
 
 
 def read_cpu_ticks() -> tuple[int, int]:
@@ -128,7 +162,7 @@ class StartLimiter:
                 self.permit_count = min(start_count, 1) if self.marker_file.exists() else start_count
                 self.permit_deadline = time.monotonic() + IDLE_SAMPLE_SECONDS
             self.permit_count -= 1
-            return base_ports.get()
+            return take_free_range(base_ports)
 
 
 def main() -> int:
