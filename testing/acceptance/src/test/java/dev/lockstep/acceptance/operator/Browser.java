@@ -4,6 +4,7 @@ import static dev.lockstep.acceptance.operator.OperatorFixture.POLLING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
+import dev.lockstep.cluster.PortReservation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,9 +25,9 @@ import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
 /** A headless Chromium. Elements are addressed by CSS selector. */
-record Browser(ChromeDriver driver) implements AutoCloseable {
+record Browser(ChromeDriver driver, PortReservation ports) implements AutoCloseable {
   /** Skips the test unless {@code chromium} and {@code chromedriver} are on the PATH. */
-  static Browser startBrowser() {
+  static Browser startBrowser() throws IOException {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(findExecutable("chromium"))
@@ -45,7 +46,15 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
     }
     var service =
         new ChromeDriverService.Builder().usingDriverExecutable(findExecutable("chromedriver"));
-    return new Browser(new ChromeDriver(service.build(), options));
+    // Selenium's default is a random port from 1024 to 32767, which includes those of other tests.
+    PortReservation ports = new PortReservation(1);
+    try {
+      return new Browser(
+          new ChromeDriver(service.usingPort(ports.getBasePort()).build(), options), ports);
+    } catch (RuntimeException failure) {
+      ports.close();
+      throw failure;
+    }
   }
 
   private static File findExecutable(String name) {
@@ -113,7 +122,9 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    driver.quit();
+  public void close() throws IOException {
+    try (ports) {
+      driver.quit();
+    }
   }
 }
