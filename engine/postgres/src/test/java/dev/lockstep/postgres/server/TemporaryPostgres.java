@@ -5,7 +5,8 @@ import static org.awaitility.Awaitility.await;
 import dev.lockstep.postgres.Jdbc;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -27,6 +28,7 @@ public final class TemporaryPostgres implements BeforeAllCallback, AfterAllCallb
   private final Map<String, String> settings;
   private Path directory;
   private String secret;
+  private Socket portReservation;
   private PostgresServer server;
 
   public TemporaryPostgres() {
@@ -78,14 +80,17 @@ public final class TemporaryPostgres implements BeforeAllCallback, AfterAllCallb
   private void createServer(String passwordSuffix) throws IOException {
     directory = Files.createTempDirectory("lockstep-postgres-");
     secret = passwordSuffix;
-    try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      server =
-          new PostgresServer(
-              PostgresInstallation.findInstallation(),
-              directory,
-              reservation.getLocalPort(),
-              role -> role + secret);
-    }
+    // PostgreSQL can share the port with a socket that does not listen. Linux does not assign it
+    // to another socket meanwhile, such as that of a concurrent test during initdb or a restart.
+    portReservation = new Socket();
+    portReservation.setReuseAddress(true);
+    portReservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    server =
+        new PostgresServer(
+            PostgresInstallation.findInstallation(),
+            directory,
+            portReservation.getLocalPort(),
+            role -> role + secret);
   }
 
   public PostgresServer getServer() {
@@ -133,6 +138,7 @@ public final class TemporaryPostgres implements BeforeAllCallback, AfterAllCallb
   public void close() throws IOException {
     if (server != null) {
       server.stopImmediately();
+      portReservation.close();
       new ServerDirectory(PostgresInstallation.findInstallation(), directory).deleteRecursively("");
     }
   }
