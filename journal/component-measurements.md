@@ -106,3 +106,23 @@ A takeover came 0.7 s after a SIGKILL of the lease holder, and 2.3 s after a SIG
 ## The check of routines on adopted servers
 
 Its catalog query took about 0.2 ms with 17 partitions on the server, and 3 ms with 600.
+
+## The simulator
+
+| Shards | Seeds in the test suite | Largest run | Violations |
+|---|---|---|---|
+| 4 | 4,000 | 1,000,000 | 0 |
+| 120 | 40 | 2,000 | 0 |
+| 1,000 | 4 | 100 | 0 |
+
+The largest runs are of commit `fd59322`. The million seeds take 15 minutes on 8 shared cores.
+
+## The swap of an in-place change
+
+For a new column and an index, it took about 0.35 ms for each partition.
+
+## A restarted metadata majority
+
+If the missing nodes drop packets instead of refusing connections, a bare majority answers about 6 s after
+its start in a small cluster. With 120 shards under load and 2-core hosts, it formed a quorum after 10 to 14 s,
+and a waiting `status` returned after 14 to 19 s.

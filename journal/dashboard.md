@@ -37,3 +37,5 @@ nodes between two development builds took 150 s, and the change that was running
 showed that no command told when a restarted node had caught up, hence `cluster wait`. A real
 Prometheus scraped all 13 nodes, and the five alert rules for lost nodes became pending after we killed
 three metadata replicas and a shard node.
+
+[This screenshot](dashboard-chaos.png) of release 0.1 shows 120 shards and 2,032 partitions under injected faults.

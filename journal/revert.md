@@ -2,7 +2,7 @@
 
 ## Problem
 
-A wrong `ALTER … TYPE integer` reduced 9,973 distinct values to 101, and the old rows were gone when the command returned (issue 40).
+A wrong `ALTER … TYPE integer` reduced 9,973 distinct values to 101, and the old rows were gone when the command returned.
 P2 forbids a return to the old schema version, and P8 forbids objects that no change owns.
 
 ## The reverse is an ordinary postponed change

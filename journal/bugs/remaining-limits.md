@@ -1,4 +1,4 @@
-# The journal's other losses and wrong answers, and where less is promised than in the brief
+# The journal's other losses and wrong answers, and the limits of the promises
 
 **Found by** reviews of the journal and the documents of `cf2a13c9`. These are arguments; only the cases that name a test were run.
 
@@ -15,7 +15,7 @@
 | A gateway reads a key before the poll finds that a direct client has created an [overlapping partition](../direct-partitions.md) on another server | Only that server knows of it. A read that asked it first would fail whenever any server is down, and one that does not ask cannot distinguish this case from the ordinary one. |
 | COMMITTED is reported while a shard is down (LE2) | P4 requires the answer within 60 s. That shard serves no gateway until it has swapped. |
 | ABORTED precedes the cleanup (LE7) | The same deadline. Dropping a trigger needs a lock, which an open transaction can hold. |
-| A change that is copying stays RUNNING after UNKNOWN (LE1) | It has no final answer yet. The only one available in 60 s is an abort of hours of work, and the brief asks to resume. |
+| A change that is copying stays RUNNING after UNKNOWN (LE1) | It has no final answer yet. The only one available in 60 s is an abort of hours of work, although a change must resume after a failure. |
 | A snapshot on an adopted server's standby misses rows after the swap | The agent has no connection to that standby. Without `hot_standby_feedback` the primary does not know the snapshot exists. |
 | A change that later aborts rejects writes after its shard's yes vote (LE3) | The shard has promised that every row satisfies the new schema, and does not know the decision yet. It could only block such a write instead. |
 | The checksum of a copy omits volatile columns (LE6) | A second evaluation gives other values, so nothing exists to compare with. Unaltered generated columns are [asserted in each row](change-3-copy-computed-other-values.md). |
