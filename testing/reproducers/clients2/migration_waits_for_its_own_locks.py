@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Migrations whose prepared transaction keeps a lock for which their change waits, directly or through a query.
 
-Expected (WP2, SQ5, SQ10): each ends, and only one that replaces or drops what its change newly uses gets 0A000.
+Expected: each ends, and only one that replaces or drops what its change newly uses gets 0A000.
 Before the fixes all waited until they were cancelled.
 
 --adopted copies an adopted table beside a query of a gateway that waits for the migration. Then it does so beside

@@ -2,7 +2,7 @@
 """gateway3-6: after an ordinary error in its last DDL group, the corrected migration gets 55006 on every run.
 
 Its first group is an idempotent DROP NOT NULL, and its partition overlaps another one. No node fails.
-Expected (WP2): the run with corrected bounds commits. With --control the first group is SET DEFAULT.
+Expected: the run with corrected bounds commits. With --control the first group is SET DEFAULT.
 """
 
 import psycopg

@@ -3,7 +3,7 @@
 
 The holder updates a row of day 2. The waiter updates a row of day 1, so DROP TABLE events_1 waits for it, and then
 waits for the holder's row. The holder scans the table, including day 4 on the shard of day 1.
-Expected (SQ1, SQ5): the scan completes, as in PostgreSQL, or one transaction gets 40P01 in about 2 s.
+Expected: the scan completes, as in PostgreSQL, or one transaction gets 40P01 in about 2 s.
 Actual: all three wait for 30 s; the scan gets 40001 and the DROP 40003.
 With --control the holder also reads day 1 before the DROP.
 

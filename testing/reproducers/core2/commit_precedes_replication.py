@@ -7,7 +7,7 @@ The WAL senders of shard 0 are paused, the cases run, and the primary's node is 
   deferred:    a transaction writes shards 0 and 1, and a deferred trigger on shard 0 sets synchronous_commit = off.
 The sequences' WAL records come from an earlier transaction that was rolled back, as 32 of 33 values' do under load.
 
-Expected (SQ8, RP1, SQ3): a commit waits for a standby. No value repeats, and no transaction is half applied.
+Expected: a commit waits for a standby. No value repeats, and no transaction is half applied.
 Actual: all three are acknowledged. Both values are generated again, and the transaction remains on shard 1 only.
 With --control the UPDATE is omitted, the CALL is a SELECT, and the trigger sets nothing.
 """

@@ -4,7 +4,7 @@
 coordinator-0 holds the lease, and reaches the shard nodes through TCP proxies, which stop forwarding.
 A change is submitted, and shard-2 is killed.
 
-Expected (RP2, CP2, P4): coordinator-1 takes over, replaces the primary of shard 2 and ends the change.
+Expected (P4): coordinator-1 takes over, replaces the primary of shard 2 and ends the change.
 Actual: no failover starts, and shard 2 is unavailable until the network heals.
 With --control the proxies keep forwarding. With --no-kill only the change runs; it stays RUNNING.
 With --no-peer the holder does not reach coordinator-1 either.

@@ -3,7 +3,7 @@
 
 The leader's file system is frozen. Its process keeps sending heartbeats, so no other replica campaigns.
 
-Expected (BR2, CP6, RP2): another replica leads, a change commits, a killed primary is replaced, and the status names the disk.
+Expected: another replica leads, a change commits, a killed primary is replaced, and the status names the disk.
 Actual: the leader stays, and no command commits until its disk returns.
 With --control the disk of a follower is frozen. Requires root.
 """

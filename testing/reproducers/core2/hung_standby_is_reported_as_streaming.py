@@ -3,7 +3,7 @@
 
 The WAL receiver of shard 0 on shard-1 is paused. After wal_sender_timeout (30 s) the primary has disconnected it.
 
-Expected (docs/replication.md, CL9): `cluster status` lists the replica and `cluster wait` fails, or it rejoins.
+Expected (docs/replication.md): `cluster status` lists the replica and `cluster wait` fails, or it rejoins.
 Actual: both report a healthy cluster, although shard 0 has only one standby.
 With --control the receiver is not paused.
 """

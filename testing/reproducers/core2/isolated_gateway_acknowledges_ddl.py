@@ -4,7 +4,7 @@
 gateway-1 reaches the metadata through a TCP proxy, which stops forwarding. gateway-0 then creates a unique index and
 a partition, and drops another partition. gateway-1 receives four statements that concern those relations.
 
-Expected (SQ1, SQ14, P9): each statement has PostgreSQL's effect, or fails.
+Expected (P9): each statement has PostgreSQL's effect, or fails.
 Actual: DROP INDEX IF EXISTS, DROP TABLE IF EXISTS and CREATE TABLE IF NOT EXISTS succeed without an effect. CREATE
 TABLE creates an unpartitioned table with a partition's name, whose acknowledged row no gateway returns afterwards.
 With --control the proxy keeps forwarding.

@@ -4,7 +4,7 @@
 shard-2 reaches the metadata through a TCP proxy, which stops forwarding while that node is the primary of shard 2.
 It still reaches the coordinator, the gateway and its standbys. A client then creates a partition of another table.
 
-Expected (RP2, SQ14, CP9): writes to an existing partition of shard 2 continue, or a standby takes over.
+Expected: writes to an existing partition of shard 2 continue, or a standby takes over.
 Actual: each write waits for 30 s and gets 40001, until the network heals.
 With --control no partition is created.
 With --gateway the gateway is cut off from shard-2 instead, and reaches its standbys (core4-4).

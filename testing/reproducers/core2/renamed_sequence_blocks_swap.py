@@ -3,7 +3,7 @@
 
 PostgreSQL's ALTER INDEX ... RENAME accepts any relation.
 
-Expected (P1, CS1, CS2): the sequence is renamed, or the change is refused and the table is unchanged.
+Expected (P1): the sequence is renamed, or the change is refused and the table is unchanged.
 Actual: COMMITTED. Every shard is BLOCKED in SWAP with 42P01, and every statement on the table gets 40001.
 With --control the statement renames the primary key's index.
 """

@@ -3,7 +3,7 @@
 
 The coordinator and shard-2 restart together, as after a power loss. shard-2 then reaches every node but the metadata.
 
-Expected (RP2; "its node does not reach the metadata while a standby's does: 8 to 14 s"): a standby takes over.
+Expected ("its node does not reach the metadata while a standby's does: 8 to 14 s"): a standby takes over.
 Actual: shard 2 has no running primary, and its clients get 40001 until the network heals.
 With --control shard-2 reaches the metadata.
 """

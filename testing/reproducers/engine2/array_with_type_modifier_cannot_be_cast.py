@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """An ARRAY constructor whose elements have one type modifier, such as varchar(20) or numeric(9,2).
 
-Expected (CS1, MV5): the usual conversion of a column to an array commits, a table with such a generated column or
+Expected: the usual conversion of a column to an array commits, a table with such a generated column or
 CHECK can be rewritten, and add-shards copies it. Actual: "cannot cast type anyarray to text[]".
 
 --control uses types without a modifier.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A migration replaces a function that its ALTER TABLE calls indirectly, in the same transaction.
 
-Expected (CS1, WP3): the rows get the values of the body that exists at the ALTER TABLE, or 0A000.
+Expected: the rows get the values of the body that exists at the ALTER TABLE, or 0A000.
 Actual: COMMIT succeeds, and the rows have the values of an earlier or a later body.
 
 --control runs the same statements without BEGIN and COMMIT.

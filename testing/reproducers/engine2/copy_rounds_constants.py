@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A copy that is submitted with extra_float_digits = 0 rounded floating-point constants.
 
-Expected (CS1, CS3): 0A000 without an effect; with extra_float_digits = 1 the same change keeps each constant.
+Expected: 0A000 without an effect; with extra_float_digits = 1 the same change keeps each constant.
 Before the fix the rows got a rounded default, and a rounded CHECK made a valid row abort the change with 23514.
 """
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """ADD COLUMN of a domain whose default reads a custom setting, in a statement without parentheses.
 
-Expected (CS1, WP7): every row gets the session's value, or 0A000. Actual: every row gets NULL.
+Expected: every row gets the session's value, or 0A000. Actual: every row gets NULL.
 
 --control adds a CHECK constraint to the statement, whose parentheses make the plan keep the setting.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A view of an adopted table compares rows with a citext column, as keyset pagination does. The table is then copied.
 
-Expected (AD4, BR1): the view returns the same rows, or the change gets 0A000.
+Expected: the view returns the same rows, or the change gets 0A000.
 Actual: with citext as the second column the view returns other rows. As the first, the change is COMMITTED and its
 swap is BLOCKED with 42883.
 

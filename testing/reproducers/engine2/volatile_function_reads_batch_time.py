@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """USING and DEFAULT call a function that reads now() and has the default volatility, VOLATILE.
 
-Expected (CS1): 0A000 without an effect; with now() as an argument, one time for all rows.
+Expected: 0A000 without an effect; with now() as an argument, one time for all rows.
 Before the fix each partition got another time.
 """
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A client with quote_all_identifiers = on writes while a copy converts a column with a user-defined function.
 
-Expected (CS1, WP7): its writes succeed. Actual: from Prepare to the swap they get 22P02, "function ... was replaced".
+Expected: its writes succeed. Actual: from Prepare to the swap they get 22P02, "function ... was replaced".
 
 --control leaves the setting off.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A verified backup cannot be restored if a trigger calls an extension's function that the operator had to grant.
 
-Expected (BK3): restore exits with 0. Actual: it exits with 2 at CREATE TRIGGER, before any sharded table is restored.
+Expected: restore exits with 0. Actual: it exits with 2 at CREATE TRIGGER, before any sharded table is restored.
 The function of a second trigger has lost its grant, and must not regain it.
 --control omits the trigger.
 """

@@ -3,7 +3,7 @@
 
 pg_restore runs with an empty search_path. The default case is a CHECK whose function calls another function;
 --materialized-view uses a view whose function reads a table. --control qualifies the names.
-Expected (BK3): restore exits with 0. Actual: it exits with 2 before any sharded table is restored.
+Expected: restore exits with 0. Actual: it exits with 2 before any sharded table is restored.
 """
 
 import sys

@@ -2,7 +2,7 @@
 """A verified backup cannot be restored if a materialized view reads a table with FORCE ROW LEVEL SECURITY.
 
 pg_restore refreshes the view as its owner with row_security = off. --control uses a plain view.
-Expected (BK2, BK3): restore exits with 0. Actual: it exits with 2 before any sharded table is restored.
+Expected: restore exits with 0. Actual: it exits with 2 before any sharded table is restored.
 """
 
 from backup_trial import IS_CONTROL, report_verdict, run_round_trip

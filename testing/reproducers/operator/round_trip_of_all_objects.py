@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A database with every kind of object, after changes, a move and membership changes, restores into another cluster.
 
-Expected (BK3): equal definitions, privileges and rows; new ids; and equal effects of a later REVOKE.
+Expected: equal definitions, privileges and rows; new ids; and equal effects of a later REVOKE.
 SOURCE_LOCKSTEP selects the program of the source cluster, and TARGET_POSTGRES_BIN the PostgreSQL of the target.
 """
 

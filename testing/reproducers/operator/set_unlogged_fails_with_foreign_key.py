@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The bulk-load sequence `ALTER TABLE child SET UNLOGGED; ALTER TABLE parent SET UNLOGGED` fails.
 
-Expected (SQ1): both statements succeed, as in PostgreSQL and release 0.2.0.
+Expected: both statements succeed, as in PostgreSQL and release 0.2.0.
 Actual: the first table is made logged again, so the second statement gets 42P16. --control has no foreign key.
 """
 

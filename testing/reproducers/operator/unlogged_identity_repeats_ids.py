@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The identity sequence of a sharded table can be UNLOGGED, so a clean restart repeats its values.
 
-Expected (SQ8): the ids after `cluster down` and `cluster up` are new, or CREATE TABLE is refused.
+Expected: the ids after `cluster down` and `cluster up` are new, or CREATE TABLE is refused.
 Actual: they start at 1 again. --control omits the option.
 """
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """`accept-data-loss 0` copies another shard's routine grants to shard 0, where they expose a revoked table.
 
-The routine and the REVOKE both precede the accepted copy. Expected (AC2): application still gets 42501.
+The routine and the REVOKE both precede the accepted copy. Expected: application still gets 42501.
 --control accepts an old copy of shard 1 instead.
 """
 

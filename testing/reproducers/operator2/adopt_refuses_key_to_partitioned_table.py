@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """`adopt` reports drift for a table whose foreign key references a partitioned table.
 
-Expected (AD1): no problem. --control references an unpartitioned table.
+Expected: no problem. --control references an unpartitioned table.
 """
 
 from trial_support import IS_CONTROL, AdoptedServers, report_verdict

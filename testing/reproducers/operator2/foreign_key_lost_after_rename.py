@@ -2,7 +2,7 @@
 """A copy of the adopted table events commits, and an open write transaction delays its cleanup.
 
 The next migration step renames the referenced lookup table on the server.
-Expected (AD4): events keeps its foreign key. Actual: the cleanup discards its stored statement, so the parent has no
+Expected: events keeps its foreign key. Actual: the cleanup discards its stored statement, so the parent has no
 key, and a new partition accepts orphan rows. --control waits for the cleanup before the rename.
 """
 

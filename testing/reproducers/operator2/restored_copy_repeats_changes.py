@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The cluster's directory is restored from a copy that precedes a `release` and `adopt` of the table.
 
-No schema change has committed since the copy. Expected (BK5, BR3): the rows stay as they are, also
+No schema change has committed since the copy. Expected: the rows stay as they are, also
 after later DDL and a restart of the agents, and after the `release` and `adopt` that `cluster status` asks for.
 Actual: each agent applies the table's earlier changes a second time. --control omits the `release` and `adopt`.
 """

@@ -1,4 +1,4 @@
-"""DDL on a shared object inside a routine applies on every shard, or gets 0A000 and has no effect (SQ10).
+"""DDL on a shared object inside a routine applies on every shard, or gets 0A000 and has no effect.
 
 The usual conditional migration in a DO block must work. `verify` names a routine that differs between shards.
 """
