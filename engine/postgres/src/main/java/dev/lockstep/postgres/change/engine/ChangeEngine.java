@@ -26,6 +26,7 @@ import dev.lockstep.postgres.change.cutover.TableHosting;
 import dev.lockstep.postgres.change.inplace.InPlaceChange;
 import dev.lockstep.postgres.change.inplace.ReplaceableChange;
 import dev.lockstep.postgres.change.inplace.StrategySelector;
+import dev.lockstep.postgres.change.inverse.PartitionObjectCheck;
 import dev.lockstep.postgres.change.move.MoveSourceChange;
 import dev.lockstep.postgres.change.move.MoveTargetChange;
 import dev.lockstep.postgres.change.move.MoveTemplate;
@@ -120,6 +121,11 @@ public final class ChangeEngine {
     try {
       NewDependencies.checkShard(environment, shardId, layout, plan);
       StrategySelector.checkPartitions(environment, layout, plan);
+      if (plan.retention() != null && !plan.retainsTables()) {
+        try (Connection connection = environment.openConnection()) {
+          PartitionObjectCheck.checkPartitions(connection, layout, plan);
+        }
+      }
       return estimate.get();
     } catch (ExecutionException failure) {
       throw ParallelTasks.unwrapFailure(failure);
