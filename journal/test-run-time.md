@@ -72,3 +72,4 @@ It needs cheaper starts of nodes, of which the acceptance tests and the reproduc
 
 `ReplayBoundsTest.prepareSucceedsBesideABulkLoader` depends on the machine's speed: the replay must keep up with 33,000 rows/s, and a batch must end within 500 ms.
 Pinned to two or four contended cores, it failed in two of seven runs. It is unchanged, because a retry of Prepare or a slower loader would weaken it.
+It has the tag `throughput`, whose tests `bin/test` runs alone on both PostgreSQL versions.

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,6 +118,8 @@ class ReplayBoundsTest extends CutoverTestBase {
     table.swapAndCompare(table.reopenChange());
   }
 
+  /** The replay must keep up with 33,000 rows/s, which requires idle processors. */
+  @Tag("throughput")
   @ParameterizedTest
   @ValueSource(strings = {DDL, "ALTER TABLE t ALTER id TYPE numeric"})
   void prepareSucceedsBesideABulkLoader(String ddl) throws Exception {
