@@ -19,17 +19,15 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A change that is in progress in format version 1 commits. The fixtures are its schemas' dumps.
- */
+/** A change that a release has begun commits. The fixtures are its schemas' dumps. */
 class ReleasedChangeTest {
   @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
 
-  private static final Path FIXTURES = Path.of("src/test/resources/formats/v1");
+  private static final Path FIXTURES = Path.of("src/test/resources/formats");
 
-  /** The copy has an unreplayed insert, update and delete. The in-place change has voted. */
+  /** Each copy has an unreplayed insert, update and delete. The in-place change has voted. */
   @ParameterizedTest
-  @ValueSource(strings = {"copy", "in-place"})
+  @ValueSource(strings = {"v1/copy", "v1/in-place", "0.3.0/copy"})
   void commitsAChangeInProgress(String name) throws Exception {
     Path directory = FIXTURES.resolve(name);
     Intent intent =
@@ -64,19 +62,19 @@ class ReleasedChangeTest {
     }
   }
 
-  /** The placeholders of change.sql are the oids of the live partitions. */
+  /** The placeholders of change.sql are the oids of the live partitions and their indexes. */
   private static void loadFixture(Connection connection, Path directory, String namespace)
       throws IOException, SQLException {
     Jdbc.execute(connection, Files.readString(directory.resolve("table.sql")));
     String script = Files.readString(directory.resolve("change.sql"));
-    for (String partition : List.of("p0", "p1", "p2")) {
+    for (String relation : List.of("p0", "p1", "p2", "p0_pkey", "p1_pkey", "p2_pkey")) {
       String oid =
           Jdbc.queryOne(
               connection,
               "SELECT ?::regclass::oid",
               row -> row.getString(1),
-              namespace + "." + partition);
-      script = script.replace("${" + partition + "}", oid);
+              namespace + "." + relation);
+      script = script.replace("${" + relation + "}", oid);
     }
     Jdbc.execute(connection, script);
   }
