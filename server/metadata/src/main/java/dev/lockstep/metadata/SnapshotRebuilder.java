@@ -117,7 +117,7 @@ final class SnapshotRebuilder {
                                 table.partitions().stream().mapToLong(Partition::partitionId))));
     long lastSchemaVersion = epoch + skipCounter(changes.stream().mapToLong(Change::targetVersion));
     return new MetadataSnapshot(
-        selectFormatVersion(changes, membership),
+        Math.max(survivingLog.formatVersion(), selectFormatVersion(changes, tables, membership)),
         position,
         new CoordinatorLease(epoch, null, 0, 0),
         0,
@@ -145,11 +145,16 @@ final class SnapshotRebuilder {
         survivingLog.repositoryLocation());
   }
 
-  private static int selectFormatVersion(List<Change> changes, Membership membership) {
+  /** An earlier release would ignore the fields that it does not know, so it must refuse these. */
+  private static int selectFormatVersion(
+      List<Change> changes, List<Table> tables, Membership membership) {
     if (changes.stream().anyMatch(change -> change.plan().retention() != null)) {
       return MetadataSnapshot.RETENTION_FORMAT_VERSION;
-    } else if (changes.stream()
-        .anyMatch(change -> change.plan().group() != null || change.plan().isScheduled())) {
+    } else if (tables.stream().anyMatch(table -> table.policy() != null)
+        || changes.stream()
+            .map(Change::plan)
+            .anyMatch(
+                plan -> plan.group() != null || plan.repack() != null || plan.isScheduled())) {
       return MetadataSnapshot.GROUP_FORMAT_VERSION;
     }
     return membership.version() == 0

@@ -12,6 +12,7 @@ import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.MetadataStateMachine;
 import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.metadata.RepositoryCommand;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
@@ -24,6 +25,7 @@ import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.CoordinatorLease;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.DiscreteBound;
+import dev.lockstep.core.model.DropBudget;
 import dev.lockstep.core.model.HiddenObjects;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.KeyType;
@@ -33,7 +35,9 @@ import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionKey;
 import dev.lockstep.core.model.PartitionMethod;
+import dev.lockstep.core.model.PartitionPolicy;
 import dev.lockstep.core.model.PartitionedRange;
+import dev.lockstep.core.model.PolicyState;
 import dev.lockstep.core.model.Retention;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.Table;
@@ -84,6 +88,31 @@ class SnapshotRebuilderTest {
     assertThat(snapshot.changes()).extracting(Change::state).containsExactly(ChangeState.COMMITTED);
     assertThat(snapshot.catalog().tables()).extracting(Table::schemaVersion).containsExactly(2L);
     assertThat(snapshot.lease().epoch()).isGreaterThan(3);
+  }
+
+  @Test
+  void rebuiltSnapshotHasTheFormatVersionOfARepositoryAndOfAPolicy() {
+    MetadataStateMachine log = new MetadataStateMachine();
+    log.apply(1, new RepositoryCommand.SetRepository("/backups"));
+    ExportedState shard = createShard(1, List.of());
+    assertThat(
+            new SnapshotRebuilder(List.of(shard), List.of(), log.takeSnapshot(), Map.of(), 0)
+                .buildSnapshot(10, List.of(), Membership.INITIAL)
+                .formatVersion())
+        .isEqualTo(MetadataSnapshot.REPOSITORY_FORMAT_VERSION);
+
+    var interval = new PartitionPolicy.Interval(0, 1, PartitionPolicy.Unit.DAYS, "UTC");
+    var policy = new PartitionPolicy(3, null, 10, null, interval, List.of());
+    Table table =
+        shard
+            .catalog()
+            .tables()
+            .getFirst()
+            .withPolicy(new PolicyState(policy, DropBudget.FULL, null, false));
+    assertThat(
+            rebuildSnapshot(new ExportedState(3, new Catalog(1, List.of(table)), List.of()))
+                .formatVersion())
+        .isEqualTo(MetadataSnapshot.GROUP_FORMAT_VERSION);
   }
 
   @Test
