@@ -15,17 +15,45 @@ import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 
-/**
- * The fixtures are a log with every command of format version 1, and the state that it produced.
- */
+/** The fixtures of each release are a log, and the state that it produced. */
 class LogFormatTest {
-  private static final Path FIXTURES = Path.of("src/test/resources/formats/v1");
+  private static final Path FIXTURES = Path.of("src/test/resources/formats");
 
+  /** This log has every command of format version 1. */
   @Test
   void replaysTheReleasedLogIntoTheReleasedSnapshot() throws IOException {
+    assertThat(replayAndCompare(FIXTURES.resolve("v1")).changes())
+        .extracting(change -> change.changeId() + " " + change.state())
+        .containsExactly(
+            "cancelled ABORTED",
+            "aborted ABORTED",
+            "tombstone ABORTED",
+            "committed COMMITTED",
+            "voting RUNNING");
+  }
+
+  /** This log has a group, a policy, a repack, a move, a retention, a window and a repository. */
+  @Test
+  void replaysALogOfSnapshotFormatVersion8() throws IOException {
+    MetadataSnapshot snapshot = replayAndCompare(FIXTURES.resolve("0.3.0"));
+
+    assertThat(snapshot.changes())
+        .extracting(change -> change.changeId() + " " + change.state())
+        .contains(
+            "repacked COMMITTED",
+            "moved COMMITTED",
+            "retained COMMITTED",
+            "retained.revert RUNNING",
+            "windowed RUNNING");
+    assertThat(snapshot.changes()).filteredOn(change -> change.plan().group() != null).hasSize(2);
+    assertThat(snapshot.catalog().findTable("events").orElseThrow().policy()).isNotNull();
+    assertThat(snapshot.repositoryLocation()).endsWith("/repository");
+  }
+
+  private static MetadataSnapshot replayAndCompare(Path directory) throws IOException {
     MetadataStateMachine replayed = new MetadataStateMachine();
     long logIndex = 0;
-    for (String entry : Files.readAllLines(FIXTURES.resolve("metadata-log.jsonl"))) {
+    for (String entry : Files.readAllLines(directory.resolve("metadata-log.jsonl"))) {
       Command command =
           RaftStateMachine.decodeCommand(++logIndex, ByteString.copyFromUtf8("\1" + entry));
       assertThat(replayed.apply(logIndex, command))
@@ -35,18 +63,11 @@ class LogFormatTest {
     MetadataStateMachine restored = new MetadataStateMachine();
     restored.restoreSnapshot(
         Json.fromBytes(
-            Files.readAllBytes(FIXTURES.resolve("metadata-snapshot.json")),
+            Files.readAllBytes(directory.resolve("metadata-snapshot.json")),
             MetadataSnapshot.class));
 
     assertThat(replayed.takeSnapshot()).isEqualTo(restored.takeSnapshot());
-    assertThat(restored.takeSnapshot().changes())
-        .extracting(change -> change.changeId() + " " + change.state())
-        .containsExactly(
-            "cancelled ABORTED",
-            "aborted ABORTED",
-            "tombstone ABORTED",
-            "committed COMMITTED",
-            "voting RUNNING");
+    return restored.takeSnapshot();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.client.MetadataWitness;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.Json;
+import dev.lockstep.common.NodeConfig;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.postgres.Jdbc;
@@ -23,9 +24,10 @@ import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Opens the files that the release of format version 1 wrote. The fixtures never change. */
+/** Opens the files that releases wrote. The fixtures never change. */
 class ReleasedFormatTest {
   private static final Path FIXTURES = Path.of("src/test/resources/formats/v1");
+  private static final Path FIXTURES_0_3_0 = FIXTURES.resolveSibling("0.3.0");
 
   @Test
   void readsTheConfigurationFiles() throws IOException {
@@ -67,6 +69,35 @@ class ReleasedFormatTest {
               .orElseThrow();
       assertThat(globalId.decisionShardId()).isEqualTo(2);
       assertThat(globalId.tokenHash()).isEqualTo(tokenHash);
+    }
+  }
+
+  @Test
+  void readsZonesAndAPaddedWitness() throws IOException {
+    assertThat(ClusterConfig.readFile(FIXTURES_0_3_0).nodes())
+        .extracting(NodeConfig::zone)
+        .containsOnly("a", "b", "c");
+    assertThat(MetadataWitness.readPosition(FIXTURES_0_3_0).index()).isPositive();
+  }
+
+  @Test
+  void readsAShardStateWithARetentionAPolicyAndReceipts() throws Exception {
+    try (TemporaryPostgres postgres = new TemporaryPostgres().start();
+        Connection connection = postgres.getAgentLogin().openConnection()) {
+      Jdbc.execute(connection, Files.readString(FIXTURES_0_3_0.resolve("shard-state.sql")));
+      try (StateStore store = new StateStore(postgres.getAgentLogin())) {
+        assertThat(store.readCatalog().findTable("events").orElseThrow().policy()).isNotNull();
+        assertThat(store.readAllChanges()).hasSize(6);
+        assertThat(store.readPhase("retained")).isEqualTo(ShardPhase.COMMITTED);
+        assertThat(store.readPhase("retained.revert")).isEqualTo(ShardPhase.COPYING);
+      }
+      DecisionStore.createSchema(connection);
+      assertThat(
+              Jdbc.queryList(
+                  connection,
+                  "SELECT sent_at FROM lockstep_transaction.receipt_v1",
+                  row -> row.getLong(1)))
+          .containsExactly(1_799_616_558L);
     }
   }
 
