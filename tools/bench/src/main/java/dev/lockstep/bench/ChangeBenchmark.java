@@ -216,8 +216,7 @@ public record ChangeBenchmark(
       TrafficRecord record = traffic.stopTraffic();
       ChangeProfile profile =
           profiler == null ? null : profiler.buildProfile(request.changeId(), startNanos, endNanos);
-      long diskBytes =
-          ResourceUsage.readUsage(cluster, initialTable).diskBytes() - initial.diskBytes();
+      long diskBytes = ResourceUsage.readUsage(cluster, initialTable).sumDiskBytesSince(initial);
       List<String> violations = new ArrayList<>(record.findViolations(cluster));
       violations.addAll(longQueries.findFailures());
       voteKiller.join();

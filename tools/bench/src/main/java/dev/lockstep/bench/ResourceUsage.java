@@ -1,6 +1,7 @@
 package dev.lockstep.bench;
 
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.Sql;
@@ -9,14 +10,16 @@ import dev.lockstep.postgres.Jdbc;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Counters of a cluster, summed over its shards.
  *
- * @param diskBytes the bytes written to the disks of the shard hosts, for primaries and standbys
+ * @param diskBytesByHost the bytes written to the disk of each shard host that answered
  * @param tableBytes the size of the benchmark's table and its indexes on the primaries
  */
-record ResourceUsage(long walBytes, long diskBytes, long tableBytes) {
+record ResourceUsage(long walBytes, Map<String, Long> diskBytesByHost, long tableBytes) {
   private static final String DISK_METRIC = "lockstep_disk_written_bytes";
 
   static ResourceUsage readUsage(ClusterConnection cluster, Table table)
@@ -33,18 +36,41 @@ record ResourceUsage(long walBytes, long diskBytes, long tableBytes) {
                             "SELECT pg_current_wal_lsn() - '0/0',"
                                 + " sum(pg_total_relation_size(relid)) FROM"
                                 + " pg_partition_tree(?::regclass)",
-                            row -> new ResourceUsage(row.getLong(1), 0, row.getLong(2)),
+                            row -> new ResourceUsage(row.getLong(1), Map.of(), row.getLong(2)),
                             Sql.qualifyName(table.getNamespace(), table.name()))));
+    return new ResourceUsage(
+        shards.stream().mapToLong(ResourceUsage::walBytes).sum(),
+        readDiskBytes(cluster.config().getNodes(NodeRole.SHARD)),
+        shards.stream().mapToLong(ResourceUsage::tableBytes).sum());
+  }
+
+  /** Omits each host whose first node in {@code nodes} does not answer. */
+  static Map<String, Long> readDiskBytes(List<NodeConfig> nodes)
+      throws IOException, InterruptedException {
+    Map<String, Long> bytesByHost = new ConcurrentHashMap<>();
     try (HttpClient client = HttpClient.newHttpClient()) {
-      return new ResourceUsage(
-          shards.stream().mapToLong(ResourceUsage::walBytes).sum(),
-          Parallel.map(
-                  NodeMetrics.selectOnePerHost(cluster.config().getNodes(NodeRole.SHARD)),
-                  node -> (long) NodeMetrics.scrapeNode(client, node).getValue(DISK_METRIC))
-              .stream()
-              .mapToLong(Long::longValue)
-              .sum(),
-          shards.stream().mapToLong(ResourceUsage::tableBytes).sum());
+      Parallel.forEach(
+          NodeMetrics.selectOnePerHost(nodes),
+          node -> {
+            try {
+              bytesByHost.put(
+                  node.host(), (long) NodeMetrics.scrapeNode(client, node).getValue(DISK_METRIC));
+            } catch (IOException unavailable) {
+              // The final verification reports the replicas of a node that is down.
+            }
+          });
     }
+    return bytesByHost;
+  }
+
+  /** Counts the hosts of both readings, except those whose counter a reboot has lowered. */
+  long sumDiskBytesSince(ResourceUsage earlier) {
+    return diskBytesByHost.entrySet().stream()
+        .mapToLong(
+            host ->
+                host.getValue()
+                    - earlier.diskBytesByHost().getOrDefault(host.getKey(), host.getValue()))
+        .filter(byteCount -> byteCount > 0)
+        .sum();
   }
 }
