@@ -1,0 +1,111 @@
+# The targets of release 0.3, and their results
+
+Each row has the latest measurement. **Most were made before the last commits, and were not repeated.** "At" names the measured commit. Where the journal did not record that,
+"recorded in" names the commit that added the figure. A list has one figure per run. The previous release is `db3fff21`. Features without a figure are in the [changelog](../CHANGELOG.md).
+
+## Issue 36: scheduling across the cluster
+
+| Target | Latest result | Verdict | What stands in the way |
+|---|---|---|---|
+| Reference run B: valid, within twice the limit | 328 s against a limit of 55, write p99 36 s, at `db101483` ([profile](steal-aware-profile.md)). On quieter hosts 181 s against 50, p99 377 ms, at `bc5b0a84` ([profile](scheduled-profile.md)). One run each; no violation. | Missed | The 2-core hosts are idle for 2 to 4% of their builds, and the change's backends get 22% of them. The tail took 88 s, and five of six handoffs failed. |
+| Reference run A: valid in 30 s, also with `--relocate always` | 32 s against a limit of 8.6, p99 89 ms against 48 before, at `71d63525` ([profile](parallel-moves-profile.md)). Cancelled after 461 s at `5d23728c` ([profile](scheduled-profile.md#change-a-with-a-slow-target-commit-5d23728c)). `--relocate always` was not run. | Missed | The handoff had 16,940 of the 19,500 allowed slow writes. The second run's target lost 3.4 of 8 cores to steal time. |
+| From 90% of the shards to the last: a quarter of the time | B: 88 of 328 s at `db101483`, and 22 of 181 s at `bc5b0a84`. A: 6 of 32 s at `71d63525`, and unfinished at `5d23728c`. | Missed in the latest run of each | Hosts that lost 25 to 55% of their processor time |
+| One disk at 15 MiB/s: 1.5 times the undisturbed time | 1.12 times on 24 shards, one run each, at `b79d2996` ([method](handoff-order.md#with-a-slow-disk)) | Met on 24 shards; not measured on 120 | |
+| The large run: 150,000 rows/s until READY | Rewrite 160,500, move 147,700, one run each, at `4e1d0d1a` ([method](large-run.md)) | Rewrite met, move missed | The move spent 103 s copying, 152 s on indexes and 103 s on the rest, on a disk that both nodes shared and saturated. |
+| The large run: CPU time and disk bytes per row within 1.3 times those at 2 GB | 23 µs at both sizes; 3.0 against 1.0 kB; the same runs | CPU time met, disk bytes missed | The bytes were not attributed. Only a partition's first 60 s [use `COPY FREEZE`](one-pipeline.md#what-a-crash-loses); later rows write 580 instead of 384 bytes. |
+| Four rows with 1,000 updates/s beside a build of minutes: p99 under 100 ms | 3.2 s beside a move, and 71 s beside a local rewrite; the same runs, before the scheduler | Missed | A local index build holds a snapshot, which prevents pruning. The move's slow writes coincide with the saturated disk. |
+| The in-place swap at 3,333 partitions per shard: 1 s | 1.10, 1.14 and 1.23 s, recorded in `636b77b3` ([method](fixed-costs.md#the-in-place-swap)) | Missed | PostgreSQL's statements under the lock: `ADD COLUMN` 0.44 to 0.61 s, attaching the indexes 0.25 to 0.36, renaming them 0.20 to 0.29 |
+| The simulator at 120 shards of 333 GB, with a slow host and a midnight: 1.5 times an even division | Rewrite 1.26, 1.25, 1.22; in place 3.62, 2.82, 3.23; recorded in `42a87938` ([method](move-scheduler.md#the-estimate)) | Rewrite met, in place missed | Reading a partition for a move costs the slow source more than its index build: 0.3 against 0.2 copied rows. |
+| One pipeline, with less source | 1,194 lines added and 808 removed in `85ea1080`, and 69 more removed later ([count](one-pipeline.md#the-source-grew)) | Missed | The two builds shared only about 150 lines. |
+| Smaller fixed costs before the first shard begins | Submitted after 2.8 to 5.8 s in the runs above, against 4.3 and 5.3 at `db3fff21` | No gain shown for B | See [fixed costs](fixed-costs.md). |
+| Three runs of each change, two of them valid, one with a cooldown of 600 s; a control run; a comparison with `94a0c09` | None | Not measured | |
+
+## Issue 37: bulk work near the limit
+
+| Target | Latest result | Verdict | What stands in the way |
+|---|---|---|---|
+| A rewrite twice as fast as pg_repack, at 50 and 3,000 writes/s | 1.27 and 0.94 times, at `7e6fdd20`; `db3fff21` had 1.16 and 0.74 ([runs](final-measurements.md#the-rewrite-and-change-a)) | Missed | Three copies write to one disk, whose throughput [falls from 1,000 to 200-400 MB/s](write-stalls.md#what-the-samples-show) after 2 to 4 GB. The backends also do an [estimated](agent-cost.md#what-stands-in-the-way) twice the work of a plain copy. |
+| Over ten such runs, a median write p99 of 50 ms and no write over 250 ms | Six runs: p99 338, 28, 79 ms at 50 writes/s, and 1,024, 70, 1,171 at 3,000. Three had a write over 250 ms, the longest 1.24 s. **At 3,000 writes/s `db3fff21` was better:** 36, 29, 87 ms. | Missed | These runs were not profiled. Earlier stalls began when that disk slowed down, and [continued at the throttle's minimum](write-stalls.md#what-the-samples-show). |
+| The median quiet shard of the reference run: 1.6 times the limit | B: 2.4 at `db101483`. A: 2.0 at `71d63525`. On one triple 2.7 and 1.65, recorded in `60b8ddf9` ([method](quiet-hosts.md)). | Missed | Of two cores, the change's backends get 0.43; replication takes 0.47, the tunnel 0.30, the agent 0.26 and steal time 0.25. |
+| 300 GiB/hour per 8-core host, beyond memory | 200, with one replica, at `4e1d0d1a` ([method](large-run.md)). Three replicas were not measured. | Missed | One partition's phases run in sequence: 120 s of copying, 134 s of indexes and 76 s for the rest. |
+| Change A: 1.2 times as long as `SCRIPT_8` | 1.72 times: 2.8, 3.0, 2.8 s against 1.4, 1.8, 1.6, at `7e6fdd20`; `db3fff21` had 2.16 ([runs](final-measurements.md#the-rewrite-and-change-a)) | Missed | It takes 1.2 s longer, which includes planning, validation and the commit; the script has none of these. That time was not divided further. |
+| Another table's write p99 beside 20 concurrent rewrites: 100 ms | None | Not measured | |
+| A crash loses about a minute of work at 20 GB; a bounded replay | A stream commits after 60 s, and `max_wal_size` is limited to [two minutes of replay](write-stalls.md#the-checkpoint-after-a-move). No recovery was timed. | Not measured | An index build and a verification pass are repeated as a whole; the indexes of 20 GB took 134 s. |
+
+## Issue 38: the busiest shard
+
+Unless a row names another, the source is [three alternating runs on separate machines](write-path-saturation.md#result), recorded in `0e66a0ac` to `59de0274`.
+
+| Target | Latest result | Verdict | What stands in the way |
+|---|---|---|---|
+| The highest rate with p99 under 100 ms: twice the release's, and 150,000 writes/s | 175, 175, 165 thousand against 110, 120, 110, for the cluster; one shard gets 93% | 150,000 met, twice missed | Backends take 19 to 21 µs per write, with a flat profile. Further batches wait for the relation extension lock. |
+| The busiest host's CPU time at 60,000 writes/s: 60% | 66%: 3.71, 3.28, 3.52 cores against 5.35 | Missed | Backends take 1.4 cores, the agent and the tunnel 0.5 each, and replication 0.45. |
+| Write p99 at that rate without two cores: 50 ms | 76, 80 ms against 64, 61 | Missed | Not established: the load generators also paused in that step. |
+| The same through checkpoints | 32, 39, 32 ms | Met | |
+| The longest write at a handoff or swap: 100 ms | The gate alone was closed for 127 ms until the decision, and the target swapped in another 54 ([six shards](busy-shard-builds.md)). At full size it was closed for 122, 238 and 651 ms. | Missed | The last replay round took 95 of the 127 ms. It has [about ten round trips and flushes](short-handoff.md#what-stands-in-the-way). |
+| A gateway's CPU time per write: 35 µs | 70, 63, 63 µs at 10,000 writes/s; 45 to 49 at 29,000 | Missed | [System calls](gateway-cpu-time.md#the-gateway) are 36%, and no function has 4%. |
+| Three times the point reads per CPU-second | 7,950, 9,320, 8,310 against 1,890, 2,160, 1,950 | Met | |
+| Half the CPU time for an ORM's transaction | 0.80 of `31357960`'s, recorded in `bfcb96e8` ([method](plain-transactions.md#results)). The later [receipt](commit-receipts.md#cost) adds about 6%. | Missed | 17 socket writes of 19 µs each are three quarters of the target. |
+| A third for an insert with a trigger | 0.18; the same runs | Met | |
+| 1, 8 and 64 closed-loop clients: no worse | Medians of 216, 1,684 and 11,018 writes/s against 224, 1,629 and 10,753 | Met, within the noise | |
+| Write p99 at 60,000 writes/s without a change: no worse | 25, 22, 25 ms against 46, 28, 31. Just after the closed-loop steps, 49, 51 against 26, 18. | Met in the steady state | The cause of the second result is unknown. |
+
+## Issue 39: slow hosts, full disks and zones
+
+| Target | Latest result | Verdict | What stands in the way |
+|---|---|---|---|
+| A slow disk: bulk work stops in 2 s, and a handover follows in 10 s | On one machine at 1 MiB/s: 1.0 and 9.1 s, recorded in `5ffb4d2c` ([method](slow-hosts.md#measurements)). On 24 separate shards at 15 MiB/s the handover came in second 17, and a write took 12 s, at `b79d2996` ([method](handoff-order.md#with-a-slow-disk)). | Missed; not measured at full size | A handover now needs [sustained writes of 200 ms](slow-hosts.md#needless-handovers-at-full-size), because the earlier rule caused two needless ones at full size. |
+| A primary with 0.2 cores: the same | 6.1 and 11.8 s on one machine, recorded in `5ffb4d2c` | Missed; not measured at full size | The node's first usable sample took 3.8 s. That was changed, and not measured again. |
+| A failover if only the gateways cannot reach a primary | @GATEWAYS@ | Met; not timed | |
+| A full disk: free WAL, then wait | A checkpoint round removed 29 segments in about a second, and the rewrite committed (`ChangeResourceFaultTest`, [method](full-disk.md#freeing-the-wal)) | Met | |
+| The loss of a zone at 60,000 writes/s: 6 s of slow writes, the longest 4 s | At 80 writes/s per shard on one loaded machine, a lost shard served after 5.0 and 5.8 s, recorded in `5ffb4d2c` ([method](zone-failover.md#results)) | Missed; not measured at full size | A Raft election and the coordinator's takeover run in sequence, for 3.2 to 4.0 s. |
+| No `40003` while the gateway lives | None in `KnownOutcomeTest`, or in 39,660 operations of a chaos run, recorded in `024e21f4` ([method](commit-receipts.md#checks)) | Met; not measured at full size | |
+| `HOST@ZONE`; a returning zone does not overload the others | Zones are [built](../docs/deployment.md). [Nothing limits the catch-up](zone-failover.md#what-remains). | Placement met, catch-up missed | Not built |
+| The three failures of `FailuresAtScaleTest` on separate machines, at full load | Only [on one machine](local-scale.md) | Not measured | |
+
+## Issue 40: several tables, revert and repack
+
+| Target | Latest result | Verdict | What stands in the way |
+|---|---|---|---|
+| Several tables in one decision, under load and faults | 13 groups with kills and pauses; 9,839 transactions, none lost and none with mixed schemas, recorded in `1e3bf64e` ([trial](several-tables.md#an-independent-trial)) | Met | |
+| A revert in seconds at any size | None | Not measured | |
+| The reference run's changes are revertible under load | Both are reverted by [inverse DDL](revert.md#inverse-ddl), which retains no tables. | Not measured at full size | |
+| The cost of a retention for writers is recorded | With old tables, 9 to 20 µs more per row in the writer's backend, 20 to 26 in the replay, and three times the WAL, recorded in `e5e1f490` ([method](retained-tables.md#cost)) | Met | One backend replays a partition. Its CPU time allows 40,000 to 50,000 writes/s, and the busiest partition has 54,000. |
+| A repack under load and faults | 6 repacks committed under 35 faults with no violation, recorded in `566e062f` ([method](repack.md#under-faults)). Its speed was not measured. | Met | |
+
+## Issue 41: backup and restore
+
+| Target | Latest result | Verdict | What stands in the way |
+|---|---|---|---|
+| A shard's backup at 250 MB/s | 252 and 244 MB/s, at `f49720e2` ([method](point-in-time-restore.md#on-a-quiet-machine)) | At the target, without a margin | |
+| A restore of its three copies at 250 MB/s each | 150 to 180 MB/s for staging 655 MB on a loaded machine, at `d8c95360` | Missed | Three copies share one disk there. |
+| A time that does not grow with the shard count, on separate machines | None | Not measured | |
+| Restorable points do not break the main job's write p99 | 12.4, 11.1, 11.7 ms against 12.7, 10.6, 12.0, on three shards at 10,000 writes/s, at `f49720e2` | Met at a sixth of the rate; not measured at full size | |
+| Ten restored points equal the clients' record | `PointInTimeRestoreTest.tenPointsEqualTheRecord` | Met | |
+
+## Issue 42: the daily routine
+
+| Target | Latest result | Verdict | What stands in the way |
+|---|---|---|---|
+| A simulated week ends with the right partitions and every acknowledged row | `PolicyWeekTest`: 33 archived ranges, and all 2,819 acknowledged inserts, recorded in `2b5f3a28` ([evidence](partition-policy.md#evidence)) | Met | |
+| No statement is delayed by a drop for over 1 s | At most 0.57 s, against 8.48 before, recorded in `66bfe873` ([method](drop-vote.md#measurements)); 0.33 s beside 22 archived drops. One run each, apart from the simulated week. | Met | |
+| The dashboard in a browser at 120 shards and 2,000 partitions | One run with Chromium; a median of 238 ms for the change's data, recorded in `2920947f` ([method](dashboard-answers.md#one-run-at-120-shards)) | Met | A gateway cannot see its clients' queues: the page had a p99 of 391 ms, and the clients 5,407. |
+
+## Issue 43: faults and wrong answers
+
+| Target | Latest result | Verdict | What stands in the way |
+|---|---|---|---|
+| Every row of wrong answers and leaks ends as PostgreSQL's answer or a refusal | Of 20 rows, 10 are gone, 3 narrower and 7 unchanged, recorded in `c5ed1fcc` ([journal](wrong-answers.md)). The [known issues](../docs/known-issues.md) have the current list. | Missed | [Each row's obstacle](wrong-answers.md#what-remains) |
+| The DDL of shared objects is recorded in the metadata, and replaces the repair | Not built | Missed | The objects that 0.2.0 created need the repair in any case. |
+| One analysis of what a routine can reach | Three share `RoutineGraph`; `RoutineEffects` is separate ([journal](wrong-answers.md#one-routine-graph)). | Missed | The graph takes 2.9 ms and that lookup 0.24, in every transaction that calls a routine. |
+| Fewer lines of DDL handling, routine analyses and catalog emulation | 10,022 against 9,033; the same journal | Missed | The vote before a drop and the migrations of several tables added 653. The emulation had almost no untested code to remove. |
+
+## Issue 44: idle cost, CI, the demo and the release
+
+| Target | Latest result | Verdict | What stands in the way |
+|---|---|---|---|
+| An idle cluster of 120 shards: 4 cores | 3.7 and 3.3 cores against 6.2, on a shared machine, recorded in `c37d46c4` ([method](idle-cost.md)) | Met | |
+| `bin/test` in 25 minutes on 32 cores | 51 minutes, recorded in `e17192fb`, before that commit's changes ([journal](test-run-time.md#then-it-took-51-minutes)) | Missed | The tests need an estimated 55,000 CPU-seconds, or 29 minutes of 32 cores, with a flat profile. |
+| The demo in 120 s from a fresh clone | 218 s without the build, one run, at `7a3d3a66` ([phases](local-scale.md#the-demo)) | Missed | Starting 360 servers and their agents takes 106 s, and deleting them 21. |
+| Its write p99 under 100 ms, and no write over 1 s | 1.85 and 3.0 s; the same run | Missed | 120 cold agents begin and commit at once on 32 cores. |
+| It works on 2 cores | A demo of 6 shards started in 115 s on two busy cores ([journal](local-scale.md#the-control-nodes-starved)). | Only its start is recorded | |
