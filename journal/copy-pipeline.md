@@ -6,7 +6,7 @@ throttle or a stall.
 ## Profile
 
 Commit `64f7d5f`, with a sampler for wait events, grants and host counters, and a switch that overrides the grant.
-Six partitions of 1,000,000 rows; [the manual](../docs/benchmarks.md#the-rewrite-and-its-throttle) has the machine and later figures.
+Six partitions of 1,000,000 rows; [the page of that release](benchmarks-0.2.md#the-rewrite-and-its-throttle) has the machine and later figures.
 
 | Writes/s | Variant | Time, s | Mean level | Wait for standby replay, s | System CPU, s | Disk busy, s |
 |--:|---|--:|--:|--:|--:|--:|

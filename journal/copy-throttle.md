@@ -45,7 +45,7 @@ converged, and Prepare blocked writers for 59 ms and Swap for 1 ms; write p99 ro
 Three partitions copy at once, and index builds that queue together share the free workers; before,
 the first of them ran serially.
 
-Commit d4a9819, with each method run in turn on the same table ([figures](../docs/benchmarks.md)):
+Commit d4a9819, with each method run in turn on the same table ([figures](benchmarks-0.2.md#the-rewrite-and-its-throttle)):
 
 | Variant | Time | Speed against pg_repack | Against the roofline | Write p99 ratio |
 |---|--:|--:|--:|--:|

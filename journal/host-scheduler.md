@@ -3,7 +3,7 @@
 **Problem.** Every primary ran its own controller on the write latencies of three hosts, and started at half
 of at most eight workers. A local cluster had only four, because its JVMs see four processors. The goals were
 three times pg_repack's speed and 80% of a bare copy's at 50 writes/s, and 1.5 times with p99 within a factor
-of two at 3,000. **All were missed**; [the manual](../docs/benchmarks.md#the-rewrite-and-its-throttle) has the final figures.
+of two at 3,000. **All were missed**; [the page of that release](benchmarks-0.2.md#the-rewrite-and-its-throttle) has the final figures.
 
 ## Design
 

@@ -3,7 +3,7 @@
 ## A whole change
 
 One run of `lockstep bench rewrite --rows 300000 --warmup 6 --connections 128` at `64f7d5f`: 17 partitions, 3,000
-writes/s, PostgreSQL 15, on a 32-core machine that other work shared. [The manual](../docs/benchmarks.md#change-a-against-a-script) has larger partitions.
+writes/s, PostgreSQL 15, on a 32-core machine that other work shared. [The page of that release](benchmarks-0.2.md#change-a-against-a-script) has larger partitions.
 
 | `--methods` | Seconds | Write p99 before, during, ms | Longest write, ms |
 |---|--:|--:|--:|

@@ -56,7 +56,7 @@ Unless a row names another, the source is [three alternating runs on separate ma
 |---|---|---|---|
 | A slow disk: bulk work stops in 2 s, and a handover follows in 10 s | On one machine at 1 MiB/s: 1.0 and 9.1 s, recorded in `5ffb4d2c` ([method](slow-hosts.md#measurements)). On 24 separate shards at 15 MiB/s the handover came in second 17, and a write took 12 s, at `b79d2996` ([method](handoff-order.md#with-a-slow-disk)). | Missed; not measured at full size | A handover now needs [sustained writes of 200 ms](slow-hosts.md#needless-handovers-at-full-size), because the earlier rule caused two needless ones at full size. |
 | A primary with 0.2 cores: the same | 6.1 and 11.8 s on one machine, recorded in `5ffb4d2c` | Missed; not measured at full size | The node's first usable sample took 3.8 s. That was changed, and not measured again. |
-| A failover if only the gateways cannot reach a primary | @GATEWAYS@ | Met; not timed | |
+| A failover if only the gateways cannot reach a primary | The reproducer of [core4-4](bugs/core4-4-primary-without-gateways.md) is listed as fixed. | Met; not timed | |
 | A full disk: free WAL, then wait | A checkpoint round removed 29 segments in about a second, and the rewrite committed (`ChangeResourceFaultTest`, [method](full-disk.md#freeing-the-wal)) | Met | |
 | The loss of a zone at 60,000 writes/s: 6 s of slow writes, the longest 4 s | At 80 writes/s per shard on one loaded machine, a lost shard served after 5.0 and 5.8 s, recorded in `5ffb4d2c` ([method](zone-failover.md#results)) | Missed; not measured at full size | A Raft election and the coordinator's takeover run in sequence, for 3.2 to 4.0 s. |
 | No `40003` while the gateway lives | None in `KnownOutcomeTest`, or in 39,660 operations of a chaos run, recorded in `024e21f4` ([method](commit-receipts.md#checks)) | Met; not measured at full size | |
