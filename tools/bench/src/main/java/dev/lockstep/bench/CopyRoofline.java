@@ -37,7 +37,7 @@ record CopyRoofline(ConnectionSource primary, String liveTable, int workerCount)
 
   void dropCopies() throws SQLException {
     try (Connection connection = primary.openConnection()) {
-      Jdbc.execute(connection, "DROP SCHEMA roofline CASCADE");
+      Jdbc.execute(connection, "DROP SCHEMA IF EXISTS roofline CASCADE");
     }
   }
 }

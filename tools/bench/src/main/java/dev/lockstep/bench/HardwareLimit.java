@@ -8,14 +8,18 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlFailures;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The least time that the hosts need for a change: PostgreSQL's own work on all shards at once, one
@@ -23,37 +27,73 @@ import java.util.stream.Collectors;
  * clients.
  */
 record HardwareLimit(ClusterConnection cluster, Table table, StandardChange change) {
+  private static final Logger LOG = LoggerFactory.getLogger(HardwareLimit.class);
   private static final Duration REPLAY_TIMEOUT = Duration.ofHours(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
-  /** Returns the seconds of each shard that has a partition, and leaves no object behind. */
+  /**
+   * Returns the seconds of each shard that has a partition, and leaves no object behind. The work
+   * has no throttle, so a slow host can lose its primary; that shard is omitted.
+   */
   List<Double> measureShards(ToIntFunction<String> processorCountByHost)
       throws IOException, InterruptedException {
     if (change == StandardChange.CONTROL) {
       return List.of();
     }
-    List<SqlEndpoint> primaries =
+    Map<Integer, SqlEndpoint> primaries =
         table.partitions().stream()
             .map(Partition::shardId)
             .distinct()
-            .map(cluster::getPrimaryEndpoint)
-            .toList();
+            .collect(Collectors.toMap(shardId -> shardId, cluster::getPrimaryEndpoint));
     Map<String, Long> primaryCounts =
-        primaries.stream().collect(Collectors.groupingBy(SqlEndpoint::host, Collectors.counting()));
-    List<Double> seconds =
+        primaries.values().stream()
+            .collect(Collectors.groupingBy(SqlEndpoint::host, Collectors.counting()));
+    List<Optional<Double>> seconds =
         Parallel.map(
-            primaries,
-            primary ->
-                measureShard(
-                    primary,
-                    Math.clamp(
-                        processorCountByHost.applyAsInt(primary.host())
-                            / primaryCounts.getOrDefault(primary.host(), 1L),
-                        1,
-                        Integer.MAX_VALUE)));
+            primaries.entrySet(),
+            entry -> {
+              String host = entry.getValue().host();
+              long workerCount =
+                  processorCountByHost.applyAsInt(host) / primaryCounts.getOrDefault(host, 1L);
+              try {
+                return Optional.of(
+                    measureShard(entry.getValue(), Math.clamp(workerCount, 1, Integer.MAX_VALUE)));
+              } catch (SQLException | IOException failure) {
+                if (!isTransient(failure)) {
+                  throw failure;
+                }
+                LOG.warn("the limit omits shard {}: {}", entry.getKey(), failure.getMessage());
+                return Optional.empty();
+              }
+            });
     // The removal must not disturb the measurement of a slower shard.
-    Parallel.forEach(primaries, this::dropObjects);
-    return seconds;
+    Parallel.forEach(primaries.keySet(), this::dropObjectsWithRetry);
+    return seconds.stream().flatMap(Optional::stream).toList();
+  }
+
+  private static boolean isTransient(Throwable failure) {
+    return failure instanceof SQLException sqlFailure
+        ? SqlFailures.isTransient(sqlFailure)
+        : failure.getCause() != null && isTransient(failure.getCause());
+  }
+
+  private void dropObjectsWithRetry(int shardId)
+      throws SQLException, IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        dropObjects(cluster.getPrimaryEndpoint(shardId));
+        return;
+      } catch (SQLException | IOException | IllegalStateException failure) {
+        // The shard can be without a primary, or its new one can still be a standby.
+        if (System.nanoTime() - startNanos > FAILOVER_TIMEOUT.toNanos()) {
+          throw failure;
+        }
+        Thread.sleep(RETRY_INTERVAL);
+      }
+    }
   }
 
   private double measureShard(SqlEndpoint primary, int workerCount)
