@@ -222,10 +222,11 @@ public final class MetadataClient {
       int index = (firstIndex + attempt) % replicas.size();
       RpcMethod<Q, R> method = methods.get(attempt / replicas.size() % methods.size());
       long remainingNanos = deadline - System.nanoTime();
-      // Attempts lengthen as the call ages, so that an overloaded group can answer.
       long attemptNanos =
-          Math.clamp(
-              (timeout.toNanos() - remainingNanos) / 2, FIRST_ATTEMPT_NANOS, MAX_ATTEMPT_NANOS);
+          computeAttemptNanos(
+              timeout,
+              timeout.toNanos() - remainingNanos,
+              hedged && attempt + 1 < replicas.size() ? replicas.size() : 1);
       try {
         Duration attemptTimeout = Duration.ofNanos(Math.min(attemptNanos, remainingNanos));
         Duration responseTimeout =
@@ -260,6 +261,17 @@ public final class MetadataClient {
         }
       }
     }
+  }
+
+  /**
+   * Returns how long an attempt that starts {@code elapsedNanos} into a call delays the next one.
+   * Attempts lengthen as the call ages, so that an overloaded group can answer. But {@code
+   * rotationLength} of them must start within {@code timeout}: on slow disks every follower lags,
+   * and only the leader answers a query at once.
+   */
+  static long computeAttemptNanos(Duration timeout, long elapsedNanos, int rotationLength) {
+    long nanos = Math.clamp(elapsedNanos / 2, FIRST_ATTEMPT_NANOS, MAX_ATTEMPT_NANOS);
+    return rotationLength == 1 ? nanos : Math.min(nanos, timeout.toNanos() / (rotationLength + 1));
   }
 
   /** Updates the membership of the RPC client if the metadata has a newer one, and returns it. */

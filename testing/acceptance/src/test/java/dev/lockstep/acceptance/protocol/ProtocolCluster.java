@@ -72,7 +72,7 @@ final class ProtocolCluster implements AutoCloseable {
     this.cluster = cluster;
     this.shardCount = shardCount;
     adoptedServers = List.of();
-    changes = new ChangeClient(getMetadata(), getRpcClient(), new CatalogCache(getMetadata()));
+    changes = createChangeClient();
     Parallel.forEach(getCoordinators(), node -> restartNode(node.name()));
     try (Connection connection = cluster.connectToGateway()) {
       Jdbc.execute(
@@ -103,12 +103,18 @@ final class ProtocolCluster implements AutoCloseable {
     cluster =
         new TestCluster(
             ClusterLayout.ofLocalNodes(shardCount, 1, 3, 2, 1), Fleet.parseFile(shardFile));
-    changes = new ChangeClient(getMetadata(), getRpcClient(), new CatalogCache(getMetadata()));
+    changes = createChangeClient();
     Parallel.forEach(getCoordinators(), node -> restartNode(node.name()));
     CommandOutput adoption = cluster.runCli("adopt", shardFile.toString(), "events");
     assertThat(adoption.exitCode()).as("%s", adoption).isZero();
     writer = new RecordingWriter(cluster, getTable().partitions().size());
     waitForWritesToEveryShard();
+  }
+
+  /** Returns a client with the timeouts of {@code lockstep alter}. */
+  private ChangeClient createChangeClient() {
+    return new ChangeClient(
+        getMetadata(), getRpcClient(), CatalogCache.createForCommand(getMetadata()));
   }
 
   static CatalogCommand buildPartitionCommand(long tableId, int partitionCount) {
