@@ -129,6 +129,9 @@ public final class TestCluster implements AutoCloseable {
     List<String> options = new ArrayList<>(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     options.addAll(JvmOptions.getEnvironmentOptions());
     ProcessBuilder builder = JvmOptions.createProcessBuilder(options, arguments);
+    // Linux can divide the processors among sessions. In that of the test and its load, the command
+    // could spend its whole metadata timeout on loading classes.
+    builder.command().addFirst("setsid");
     builder.environment().put("LOCKSTEP_CLUSTER", directory.toString());
     return builder;
   }
