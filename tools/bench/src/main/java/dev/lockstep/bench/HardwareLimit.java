@@ -1,5 +1,6 @@
 package dev.lockstep.bench;
 
+import dev.lockstep.bench.load.FailoverRetry;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.common.Parallel;
@@ -8,7 +9,6 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SqlFailures;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -30,8 +30,6 @@ record HardwareLimit(ClusterConnection cluster, Table table, StandardChange chan
   private static final Logger LOG = LoggerFactory.getLogger(HardwareLimit.class);
   private static final Duration REPLAY_TIMEOUT = Duration.ofHours(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   /**
    * Returns the seconds of each shard that has a partition, and leaves no object behind. The work
@@ -61,7 +59,7 @@ record HardwareLimit(ClusterConnection cluster, Table table, StandardChange chan
                 return Optional.of(
                     measureShard(entry.getValue(), Math.clamp(workerCount, 1, Integer.MAX_VALUE)));
               } catch (SQLException | IOException failure) {
-                if (!isTransient(failure)) {
+                if (!FailoverRetry.isTransient(failure)) {
                   throw failure;
                 }
                 LOG.warn("the limit omits shard {}: {}", entry.getKey(), failure.getMessage());
@@ -69,31 +67,11 @@ record HardwareLimit(ClusterConnection cluster, Table table, StandardChange chan
               }
             });
     // The removal must not disturb the measurement of a slower shard.
-    Parallel.forEach(primaries.keySet(), this::dropObjectsWithRetry);
+    Parallel.forEach(
+        primaries.keySet(),
+        shardId ->
+            FailoverRetry.executeWork(_ -> dropObjects(cluster.getPrimaryEndpoint(shardId))));
     return seconds.stream().flatMap(Optional::stream).toList();
-  }
-
-  private static boolean isTransient(Throwable failure) {
-    return failure instanceof SQLException sqlFailure
-        ? SqlFailures.isTransient(sqlFailure)
-        : failure.getCause() != null && isTransient(failure.getCause());
-  }
-
-  private void dropObjectsWithRetry(int shardId)
-      throws SQLException, IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    while (true) {
-      try {
-        dropObjects(cluster.getPrimaryEndpoint(shardId));
-        return;
-      } catch (SQLException | IOException | IllegalStateException failure) {
-        // The shard can be without a primary, or its new one can still be a standby.
-        if (System.nanoTime() - startNanos > FAILOVER_TIMEOUT.toNanos()) {
-          throw failure;
-        }
-        Thread.sleep(RETRY_INTERVAL);
-      }
-    }
   }
 
   private double measureShard(SqlEndpoint primary, int workerCount)

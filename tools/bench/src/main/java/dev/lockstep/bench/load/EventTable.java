@@ -106,14 +106,20 @@ public record EventTable(String name, int partitionCount, int rowsPerPartition, 
     Parallel.forEach(
         table.partitions().stream().map(Partition::shardId).distinct().toList(),
         shardId -> {
-          try (Connection connection = cluster.connectToPrimary(shardId)) {
-            for (Partition partition : table.getPartitionsOnShard(shardId)) {
-              String relation = Sql.qualifyName(table.getNamespace(), partition.name());
-              if (partition.parent() == null) {
-                generateRows(connection, partition, relation);
-              }
-              Jdbc.execute(connection, "VACUUM (FREEZE, ANALYZE) " + relation);
-            }
+          for (Partition partition : table.getPartitionsOnShard(shardId)) {
+            String relation = Sql.qualifyName(table.getNamespace(), partition.name());
+            FailoverRetry.executeWork(
+                isRepeated -> {
+                  try (Connection connection = cluster.connectToPrimary(shardId)) {
+                    if (partition.parent() == null) {
+                      if (isRepeated) {
+                        Jdbc.execute(connection, "DELETE FROM " + relation);
+                      }
+                      generateRows(connection, partition, relation);
+                    }
+                    Jdbc.execute(connection, "VACUUM (FREEZE, ANALYZE) " + relation);
+                  }
+                });
           }
         });
   }
