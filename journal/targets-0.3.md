@@ -3,7 +3,7 @@
 Each row has the latest measurement. **Most were made before the last commits, and were not repeated.** "At" names the measured commit. Where the journal did not record that,
 "recorded in" names the commit that added the figure. A list has one figure per run. The previous release is `db3fff21`. Features without a figure are in the [changelog](../CHANGELOG.md).
 
-## Issue 36: scheduling across the cluster
+## Scheduling across the cluster
 
 | Target | Latest result | Verdict | What stands in the way |
 |---|---|---|---|
@@ -20,7 +20,7 @@ Each row has the latest measurement. **Most were made before the last commits, a
 | Smaller fixed costs before the first shard begins | Submitted after 2.8 to 5.8 s in the runs above, against 4.3 and 5.3 at `db3fff21` | No gain shown for B | See [fixed costs](fixed-costs.md). |
 | Three runs of each change, two of them valid, one with a cooldown of 600 s; a control run; a comparison with `94a0c09` | None | Not measured | |
 
-## Issue 37: bulk work near the limit
+## Bulk work near the limit
 
 | Target | Latest result | Verdict | What stands in the way |
 |---|---|---|---|
@@ -32,7 +32,7 @@ Each row has the latest measurement. **Most were made before the last commits, a
 | Another table's write p99 beside 20 concurrent rewrites: 100 ms | None | Not measured | |
 | A crash loses about a minute of work at 20 GB; a bounded replay | A stream commits after 60 s, and `max_wal_size` is limited to [two minutes of replay](write-stalls.md#the-checkpoint-after-a-move). No recovery was timed. | Not measured | An index build and a verification pass are repeated as a whole; the indexes of 20 GB took 134 s. |
 
-## Issue 38: the busiest shard
+## The busiest shard
 
 Unless a row names another, the source is [three alternating runs on separate machines](write-path-saturation.md#result), recorded in `0e66a0ac` to `59de0274`.
 
@@ -50,7 +50,7 @@ Unless a row names another, the source is [three alternating runs on separate ma
 | 1, 8 and 64 closed-loop clients: no worse | Medians of 216, 1,684 and 11,018 writes/s against 224, 1,629 and 10,753 | Met, within the noise | |
 | Write p99 at 60,000 writes/s without a change: no worse | 25, 22, 25 ms against 46, 28, 31. Just after the closed-loop steps, 49, 51 against 26, 18. | Met in the steady state | The cause of the second result is unknown. |
 
-## Issue 39: slow hosts, full disks and zones
+## Slow hosts, full disks and zones
 
 | Target | Latest result | Verdict | What stands in the way |
 |---|---|---|---|
@@ -63,7 +63,7 @@ Unless a row names another, the source is [three alternating runs on separate ma
 | `HOST@ZONE`; a returning zone does not overload the others | Zones are [built](../docs/deployment.md). [Nothing limits the catch-up](zone-failover.md#what-remains). | Placement met, catch-up missed | Not built |
 | The three failures of `FailuresAtScaleTest` on separate machines, at full load | Only [on one machine](local-scale.md) | Not measured | |
 
-## Issue 40: several tables, revert and repack
+## Several tables, revert and repack
 
 | Target | Latest result | Verdict | What stands in the way |
 |---|---|---|---|
@@ -73,7 +73,7 @@ Unless a row names another, the source is [three alternating runs on separate ma
 | The cost of a retention for writers is recorded | With old tables, 9 to 20 µs more per row in the writer's backend, 20 to 26 in the replay, and three times the WAL, recorded in `e5e1f490` ([method](retained-tables.md#cost)) | Met | One backend replays a partition. Its CPU time allows 40,000 to 50,000 writes/s, and the busiest partition has 54,000. |
 | A repack under load and faults | 6 repacks committed under 35 faults with no violation, recorded in `566e062f` ([method](repack.md#under-faults)). Its speed was not measured. | Met | |
 
-## Issue 41: backup and restore
+## Backup and restore
 
 | Target | Latest result | Verdict | What stands in the way |
 |---|---|---|---|
@@ -83,7 +83,7 @@ Unless a row names another, the source is [three alternating runs on separate ma
 | Restorable points do not break the main job's write p99 | 12.4, 11.1, 11.7 ms against 12.7, 10.6, 12.0, on three shards at 10,000 writes/s, at `f49720e2` | Met at a sixth of the rate; not measured at full size | |
 | Ten restored points equal the clients' record | `PointInTimeRestoreTest.tenPointsEqualTheRecord` | Met | |
 
-## Issue 42: the daily routine
+## The daily routine
 
 | Target | Latest result | Verdict | What stands in the way |
 |---|---|---|---|
@@ -91,7 +91,7 @@ Unless a row names another, the source is [three alternating runs on separate ma
 | No statement is delayed by a drop for over 1 s | At most 0.57 s, against 8.48 before, recorded in `66bfe873` ([method](drop-vote.md#measurements)); 0.33 s beside 22 archived drops. One run each, apart from the simulated week. | Met | |
 | The dashboard in a browser at 120 shards and 2,000 partitions | One run with Chromium; a median of 238 ms for the change's data, recorded in `2920947f` ([method](dashboard-answers.md#one-run-at-120-shards)) | Met | A gateway cannot see its clients' queues: the page had a p99 of 391 ms, and the clients 5,407. |
 
-## Issue 43: faults and wrong answers
+## Faults and wrong answers
 
 | Target | Latest result | Verdict | What stands in the way |
 |---|---|---|---|
@@ -100,7 +100,7 @@ Unless a row names another, the source is [three alternating runs on separate ma
 | One analysis of what a routine can reach | Three share `RoutineGraph`; `RoutineEffects` is separate ([journal](wrong-answers.md#one-routine-graph)). | Missed | The graph takes 2.9 ms and that lookup 0.24, in every transaction that calls a routine. |
 | Fewer lines of DDL handling, routine analyses and catalog emulation | 10,022 against 9,033; the same journal | Missed | The vote before a drop and the migrations of several tables added 653. The emulation had almost no untested code to remove. |
 
-## Issue 44: idle cost, CI, the demo and the release
+## Idle cost, CI, the demo and the release
 
 | Target | Latest result | Verdict | What stands in the way |
 |---|---|---|---|
