@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads the final state through a gateway, and directly from each shard's primary. */
@@ -62,13 +63,23 @@ record FinalStateReader(Cluster cluster, Tables tables) {
             .finalChangeStates()
             .put(change.path("id").asText(), change.path("state").asText());
       } else if (change.hasNonNull("table")) {
-        otherChangeIds.add(change.path("id").asText());
+        otherChangeIds.addAll(listMemberIds(change));
       }
     }
     cluster
         .history()
         .shards()
         .forEach(shard -> shard.changePhases().keySet().removeAll(otherChangeIds));
+  }
+
+  /** The shards store a change of several tables as {@code ID}, {@code ID#2} and so on. */
+  static List<String> listMemberIds(JsonNode change) {
+    String id = change.path("id").asText();
+    return Stream.concat(
+            Stream.of(id),
+            IntStream.rangeClosed(2, change.path("tables").size())
+                .mapToObj(number -> id + "#" + number))
+        .toList();
   }
 
   void readTables(String gatewayUrl) throws SQLException {
