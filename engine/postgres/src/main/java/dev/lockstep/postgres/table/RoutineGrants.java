@@ -122,8 +122,7 @@ final class RoutineGrants {
       """;
 
   /**
-   * Event triggers fire in the order of their names, so this one precedes the conversion to
-   * SECURITY DEFINER. PostgreSQL reports neither the objects nor the grantees of a GRANT or REVOKE.
+   * PostgreSQL reports neither the objects nor the grantees of a GRANT or REVOKE.
    * It writes a new pg_proc tuple for each object, and the statement ends with the grantees.
    *
    * <p>The default grant to application stands for PostgreSQL's to PUBLIC, so a statement that
@@ -131,6 +130,73 @@ final class RoutineGrants {
    * A default privilege that names application is also given to lockstep_named_default, which has
    * no member. That marks the routines that a REVOKE from PUBLIC leaves to application. A restore
    * names the routine role in its statements, and sets the mark by itself.
+   *
+   * <p>It sets session_replication_role like {@link RoutineRole#CREATE_ISOLATION_FUNCTION}.
+   */
+  static final String CREATE_FLAG_FUNCTION =
+      """
+      CREATE OR REPLACE FUNCTION lockstep_isolation.flag_routines() RETURNS event_trigger
+      LANGUAGE plpgsql SECURITY DEFINER
+      SET search_path = pg_catalog, pg_temp SET session_replication_role = origin AS $$
+      DECLARE
+        command record;
+        routine record;
+        grantees text[];
+        prefix text := 'ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine'
+          || CASE WHEN current_query() ~* '\\min\\s+schema\\M' THEN ' IN SCHEMA public' ELSE '' END;
+        mark aclitem := makeaclitem('lockstep_named_default'::regrole, 'lockstep_routine'::regrole, 'EXECUTE', false);
+      BEGIN
+        FOR command IN
+          SELECT objid FROM pg_event_trigger_ddl_commands() WHERE concat(schema_name) !~ '^lockstep(_|$)'
+            AND lower(object_type) ~ '^(function|procedure|routine)s?$' AND NOT (in_extension AND objid IS NULL)
+        LOOP
+          SET LOCAL session_replication_role = replica;
+          IF tg_tag = 'ALTER DEFAULT PRIVILEGES' THEN
+            IF 'application' = ANY (lockstep_isolation.parse_grantees(current_query(), 'revoke')) THEN
+              EXECUTE prefix || ' REVOKE EXECUTE ON ROUTINES FROM lockstep_named_default';
+            ELSIF 'application' = ANY (lockstep_isolation.parse_grantees(current_query(), 'grant'))
+              AND current_query() !~ 'FOR ROLE lockstep_routine' THEN
+              EXECUTE prefix || ' GRANT EXECUTE ON ROUTINES TO lockstep_named_default';
+            END IF;
+            IF 'public' = ANY (lockstep_isolation.parse_grantees(current_query(), 'revoke'))
+              AND prefix !~ 'IN SCHEMA' THEN
+              IF NOT EXISTS (SELECT FROM pg_default_acl WHERE defaclnamespace = 0 AND defaclacl @> mark) THEN
+                EXECUTE prefix || ' REVOKE EXECUTE ON ROUTINES FROM application';
+              END IF;
+            ELSIF 'public' = ANY (lockstep_isolation.parse_grantees(current_query(), 'grant')) THEN
+              EXECUTE format('%1$s REVOKE EXECUTE ON ROUTINES FROM PUBLIC; %1$s GRANT EXECUTE ON ROUTINES TO application', prefix);
+            END IF;
+          ELSIF tg_tag IN ('GRANT', 'REVOKE') THEN
+            grantees := lockstep_isolation.parse_grantees(current_query(), tg_tag);
+            FOR routine IN
+              SELECT oid, proowner FROM pg_proc
+              WHERE oid >= 16384 AND grantees && '{application,public}' AND age(xmin) <= 0
+                AND ctid NOT IN (SELECT unnest(current_setting('lockstep.routine_tuples')::tid[]))
+                AND (oid, 'explicit') NOT IN (TABLE lockstep_isolation.routine_flag_v1)
+                -- No client can call a trigger function. Its grant shows that it does not exceed application.
+                AND (prorettype <> 'trigger'::regtype OR tg_tag = 'GRANT' OR 'application' = ANY (grantees))
+                AND (NOT coalesce(proacl @> mark, false) OR tg_tag = 'GRANT' OR 'application' = ANY (grantees))
+            LOOP
+              DELETE FROM lockstep_isolation.routine_flag_v1 WHERE (routine_oid, flag) = (routine.oid, 'revoked');
+              IF 'application' <> ALL (grantees) AND routine.proowner = 'lockstep_routine'::regrole THEN
+                EXECUTE format('REVOKE EXECUTE ON ROUTINE %s FROM application CASCADE', routine.oid::regprocedure);
+              END IF;
+              IF tg_tag = 'GRANT' THEN
+                INSERT INTO lockstep_isolation.routine_flag_v1 VALUES (routine.oid, 'explicit');
+              END IF;
+            END LOOP;
+          ELSIF tg_tag ~ '^CREATE' OR current_query() ~* '\\msecurity\\s+(definer|invoker)\\M' THEN
+            DELETE FROM lockstep_isolation.routine_flag_v1 WHERE (routine_oid, flag) = (command.objid, 'definer');
+            INSERT INTO lockstep_isolation.routine_flag_v1
+            SELECT oid, 'definer' FROM pg_proc WHERE oid = command.objid AND prosecdef;
+          END IF;
+        END LOOP;
+      END $$;
+      """;
+
+  /**
+   * Event triggers fire in the order of their names, so this one precedes the conversion to
+   * SECURITY DEFINER.
    */
   private static final String CREATE_FLAG_TRIGGER =
       "CREATE ROLE lockstep_named_default;"
@@ -144,62 +210,9 @@ final class RoutineGrants {
               regexp_matches(code, '\\m' || command || $$\\s+(?:all|execute)\\M(?:[^;"]|"[^"]*")*$$
                 || $$\\m(?:to|from)\\M((?:[^;"]|"[^"]*")*)$$, 'gi') clause,
               regexp_matches(regexp_replace(clause[1], '\\mgranted\\s+by\\M.*', '', 'i'), '(?:"[^"]*")+|[^\\s,"]+', 'g') name);
-          CREATE OR REPLACE FUNCTION lockstep_isolation.flag_routines() RETURNS event_trigger
-          LANGUAGE plpgsql SECURITY DEFINER
-          SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $$
-          DECLARE
-            command record;
-            routine record;
-            grantees text[];
-            prefix text := 'ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine'
-              || CASE WHEN current_query() ~* '\\min\\s+schema\\M' THEN ' IN SCHEMA public' ELSE '' END;
-            mark aclitem := makeaclitem('lockstep_named_default'::regrole, 'lockstep_routine'::regrole, 'EXECUTE', false);
-          BEGIN
-            FOR command IN
-              SELECT objid FROM pg_event_trigger_ddl_commands() WHERE concat(schema_name) !~ '^lockstep(_|$)'
-                AND lower(object_type) ~ '^(function|procedure|routine)s?$' AND NOT (in_extension AND objid IS NULL)
-            LOOP
-              IF tg_tag = 'ALTER DEFAULT PRIVILEGES' THEN
-                IF 'application' = ANY (lockstep_isolation.parse_grantees(current_query(), 'revoke')) THEN
-                  EXECUTE prefix || ' REVOKE EXECUTE ON ROUTINES FROM lockstep_named_default';
-                ELSIF 'application' = ANY (lockstep_isolation.parse_grantees(current_query(), 'grant'))
-                  AND current_query() !~ 'FOR ROLE lockstep_routine' THEN
-                  EXECUTE prefix || ' GRANT EXECUTE ON ROUTINES TO lockstep_named_default';
-                END IF;
-                IF 'public' = ANY (lockstep_isolation.parse_grantees(current_query(), 'revoke'))
-                  AND prefix !~ 'IN SCHEMA' THEN
-                  IF NOT EXISTS (SELECT FROM pg_default_acl WHERE defaclnamespace = 0 AND defaclacl @> mark) THEN
-                    EXECUTE prefix || ' REVOKE EXECUTE ON ROUTINES FROM application';
-                  END IF;
-                ELSIF 'public' = ANY (lockstep_isolation.parse_grantees(current_query(), 'grant')) THEN
-                  EXECUTE format('%1$s REVOKE EXECUTE ON ROUTINES FROM PUBLIC; %1$s GRANT EXECUTE ON ROUTINES TO application', prefix);
-                END IF;
-              ELSIF tg_tag IN ('GRANT', 'REVOKE') THEN
-                grantees := lockstep_isolation.parse_grantees(current_query(), tg_tag);
-                FOR routine IN
-                  SELECT oid, proowner FROM pg_proc
-                  WHERE oid >= 16384 AND grantees && '{application,public}' AND age(xmin) <= 0
-                    AND ctid NOT IN (SELECT unnest(current_setting('lockstep.routine_tuples')::tid[]))
-                    AND (oid, 'explicit') NOT IN (TABLE lockstep_isolation.routine_flag_v1)
-                    -- No client can call a trigger function. Its grant shows that it does not exceed application.
-                    AND (prorettype <> 'trigger'::regtype OR tg_tag = 'GRANT' OR 'application' = ANY (grantees))
-                    AND (NOT coalesce(proacl @> mark, false) OR tg_tag = 'GRANT' OR 'application' = ANY (grantees))
-                LOOP
-                  DELETE FROM lockstep_isolation.routine_flag_v1 WHERE (routine_oid, flag) = (routine.oid, 'revoked');
-                  IF 'application' <> ALL (grantees) AND routine.proowner = 'lockstep_routine'::regrole THEN
-                    EXECUTE format('REVOKE EXECUTE ON ROUTINE %s FROM application CASCADE', routine.oid::regprocedure);
-                  END IF;
-                  IF tg_tag = 'GRANT' THEN
-                    INSERT INTO lockstep_isolation.routine_flag_v1 VALUES (routine.oid, 'explicit');
-                  END IF;
-                END LOOP;
-              ELSIF tg_tag ~ '^CREATE' OR current_query() ~* '\\msecurity\\s+(definer|invoker)\\M' THEN
-                DELETE FROM lockstep_isolation.routine_flag_v1 WHERE (routine_oid, flag) = (command.objid, 'definer');
-                INSERT INTO lockstep_isolation.routine_flag_v1
-                SELECT oid, 'definer' FROM pg_proc WHERE oid = command.objid AND prosecdef;
-              END IF;
-            END LOOP;
-          END $$;
+          """
+          + CREATE_FLAG_FUNCTION
+          + """
           DROP EVENT TRIGGER IF EXISTS lockstep_flag_routines;
           CREATE EVENT TRIGGER lockstep_flag_routines ON ddl_command_end
           WHEN TAG IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'CREATE PROCEDURE', 'ALTER PROCEDURE',

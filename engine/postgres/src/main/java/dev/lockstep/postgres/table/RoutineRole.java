@@ -58,14 +58,15 @@ public final class RoutineRole {
 
   /**
    * An IMMUTABLE function in C reads no table. Administration tools keep their caller's role, and a
-   * routine that clients cannot call keeps its owner. The setting of session_replication_role
-   * prevents recursion.
+   * routine that clients cannot call keeps its owner. The value replica of
+   * session_replication_role prevents recursion, and the SET clause restores the caller's. It is
+   * assigned after the early returns, because each new value discards the session's cached plans.
    */
   static final String CREATE_ISOLATION_FUNCTION =
       """
       CREATE OR REPLACE FUNCTION lockstep_isolation.isolate_routines() RETURNS event_trigger
       LANGUAGE plpgsql SECURITY DEFINER
-      SET search_path = pg_catalog, pg_temp SET session_replication_role = replica SET jit = off AS $$
+      SET search_path = pg_catalog, pg_temp SET session_replication_role = origin SET jit = off AS $$
       DECLARE
         routine record;
       BEGIN
@@ -80,6 +81,7 @@ public final class RoutineRole {
           FROM pg_event_trigger_ddl_commands()) THEN
           RETURN;
         END IF;
+        SET LOCAL session_replication_role = replica;
         -- The handler is missing at first, and after DROP OWNED ... CASCADE.
         IF to_regproc('lockstep_isolation.run_block') IS NULL THEN
           CREATE FUNCTION lockstep_isolation.run_block(internal) RETURNS void
@@ -126,7 +128,7 @@ public final class RoutineRole {
 
   /** Whether an earlier release has installed the isolation function. */
   static final String IS_OUTDATED =
-      "strpos(prosrc, '^lockstep_t[0-9]') = 0 FROM pg_proc WHERE oid ="
+      "strpos(prosrc, 'session_replication_role') = 0 FROM pg_proc WHERE oid ="
           + " 'lockstep_isolation.isolate_routines'::regproc";
 
   private static final String CREATE_EVENT_TRIGGER =
