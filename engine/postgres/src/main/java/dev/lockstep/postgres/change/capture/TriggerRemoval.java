@@ -13,6 +13,7 @@ import dev.lockstep.postgres.change.WriterLocks;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Drops the triggers of an ended change. DROP TRIGGER queues behind open transactions and blocks
@@ -23,7 +24,7 @@ public final class TriggerRemoval {
   private static final String QUERY_TRIGGERS =
       """
       SELECT string_agg(format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), ';'),
-        tgrelid::regclass::text
+        tgrelid::regclass::text, (SELECT relkind = 'p' FROM pg_class WHERE oid = tgrelid)
       FROM pg_trigger WHERE starts_with(tgname, ?) AND tgparentid = 0 GROUP BY tgrelid
       """;
 
@@ -32,7 +33,10 @@ public final class TriggerRemoval {
 
   private static final Duration BLOCKER_GRACE = Duration.ofSeconds(3);
 
-  private record TableTriggers(String dropScript, String table) {}
+  /** The number of tables for which one query reads the locks, which costs more than a drop. */
+  private static final int BATCH_SIZE = 32;
+
+  private record TableTriggers(String dropScript, String table, boolean partitioned) {}
 
   private final TableLayout layout;
   private final ChangeConnections connections;
@@ -52,7 +56,7 @@ public final class TriggerRemoval {
                 Jdbc.queryList(
                     connection,
                     QUERY_TRIGGERS,
-                    row -> new TableTriggers(row.getString(1), row.getString(2)),
+                    row -> new TableTriggers(row.getString(1), row.getString(2), row.getBoolean(3)),
                     layout.getTemporaryName("")));
     if (tables.isEmpty()) {
       return;
@@ -63,8 +67,22 @@ public final class TriggerRemoval {
             .toList(),
         System.nanoTime());
     String wait = null;
-    for (TableTriggers triggers : tables) {
-      List<LockHolder> blockers = readLongHolders(triggers.table());
+    for (int start = 0; start < tables.size(); start += BATCH_SIZE) {
+      List<TableTriggers> batch = tables.subList(start, Math.min(tables.size(), start + BATCH_SIZE));
+      wait = dropBatch(batch).orElse(wait);
+    }
+    if (wait != null) {
+      throw new SQLException(wait, SqlState.LOCK_NOT_AVAILABLE);
+    }
+  }
+
+  /** Returns the blockers of the last table of {@code batch} that it has skipped. */
+  private Optional<String> dropBatch(List<TableTriggers> batch) throws SQLException, InterruptedException {
+    List<String> names = batch.stream().map(TableTriggers::table).toList();
+    boolean mayBeBlocked = recurring.isDetected() || connections.callWithConnection(connection -> LockHolder.readRelationHolders(connection, names)).stream().anyMatch(TriggerRemoval::isLongHolder);
+    String wait = null;
+    for (TableTriggers triggers : batch) {
+      List<LockHolder> blockers = mayBeBlocked || triggers.partitioned() ? readLongHolders(triggers.table()) : List.of();
       if (blockers.isEmpty() && !recurring.isDetected()) {
         dropWithoutTermination(triggers);
       } else if (blockers.stream()
@@ -76,9 +94,7 @@ public final class TriggerRemoval {
                 .formatted(triggers.table(), LockHolder.describeHolders(blockers));
       }
     }
-    if (wait != null) {
-      throw new SQLException(wait, SqlState.LOCK_NOT_AVAILABLE);
-    }
+    return Optional.ofNullable(wait);
   }
 
   private void dropWithoutTermination(TableTriggers triggers)
@@ -122,11 +138,12 @@ public final class TriggerRemoval {
         .callWithConnection(
             connection -> LockHolder.readBlockers(connection, table, "ACCESS EXCLUSIVE"))
         .stream()
-        .filter(holder -> !holder.isAutovacuum())
-        .filter(
-            holder ->
-                holder.kind() == LockHolder.Kind.PREPARED
-                    || holder.age().compareTo(LockPolicy.LONG_TRANSACTION_AGE) > 0)
+        .filter(TriggerRemoval::isLongHolder)
         .toList();
+  }
+
+  private static boolean isLongHolder(LockHolder holder) {
+    return !holder.isAutovacuum() && (holder.kind() == LockHolder.Kind.PREPARED
+                    || holder.age().compareTo(LockPolicy.LONG_TRANSACTION_AGE) > 0);
   }
 }
