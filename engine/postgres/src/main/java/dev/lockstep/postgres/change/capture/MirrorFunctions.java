@@ -11,7 +11,9 @@ import dev.lockstep.postgres.change.plan.ColumnLineage;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import dev.lockstep.postgres.change.VerbatimSql;
 import java.util.Map;
 
 /**
@@ -135,9 +137,14 @@ public record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
       throws SQLException {
     new Checkpoints(layout).recordMirroring(connection, partitions);
     new PendingDeletes(layout, lineage).createTable(connection);
+    String template = applySettings(MIRROR_BODY, SessionSettings.readExtraValues(connection));
+    String transactionId =
+        Jdbc.queryOne(connection, "SELECT pg_current_xact_id()", row -> row.getString(1));
+    List<String> statements = new ArrayList<>();
     for (PartitionTables partition : partitions) {
-      Jdbc.execute(connection, buildMirrorFunction(connection, partition));
+      statements.add(buildMirrorFunction(connection, partition, template, transactionId));
     }
+    VerbatimSql.executeAll(connection, statements);
   }
 
   /** Direct DDL can give an adopted table a deferrable constraint at any time. */
@@ -164,19 +171,17 @@ public record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
         .formatted(getRetiredFunction(layout), CaptureTriggers.RAISE_SERIALIZATION_FAILURE);
   }
 
-  private String buildMirrorFunction(Connection connection, PartitionTables partition)
+  private String buildMirrorFunction(Connection connection, PartitionTables partition, String template, String transactionId)
       throws SQLException {
     RowMapping mapping = lineage.mapping();
     String shadow = partition.getShadowTable();
     String locator = "(" + mapping.locator().applyTo("SELECT OLD.*") + ") locator";
     String keyMatch = mapping.buildLocatorMatch("shadow", "locator");
     PendingDeletes pendingDeletes = new PendingDeletes(layout, lineage);
-    String transactionId =
-        Jdbc.queryOne(connection, "SELECT pg_current_xact_id()", row -> row.getString(1));
     return CaptureTriggers.buildFunction(
         partition.getTriggerFunction(),
         buildClauses(),
-        applySettings(MIRROR_BODY, SessionSettings.readExtraValues(connection))
+        template
             .formatted(
                 buildRetirementCheck(),
                 CaptureTriggers.REFUSE_TRUNCATE,
