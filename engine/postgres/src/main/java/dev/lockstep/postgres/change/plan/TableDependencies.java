@@ -73,7 +73,8 @@ public final class TableDependencies {
   private TableDependencies() {}
 
   /**
-   * Returns a script for a transaction block that yields one sorted row of text per object.
+   * Returns a script for a transaction block that yields one sorted row of text per object. Its
+   * work_mem bounds the hash tables, which the executor allocates for the overestimated recursion.
    *
    * @param tables quoted, qualified names
    * @param includesChanges whether to add the objects that the swaps of running changes need
@@ -83,6 +84,7 @@ public final class TableDependencies {
     SAVEPOINT lockstep_dependencies;
     SET LOCAL search_path = pg_catalog; SET LOCAL TimeZone = 'UTC'; SET LOCAL DateStyle = ISO; SET LOCAL jit = off;
     SET LOCAL IntervalStyle = postgres; SET LOCAL extra_float_digits = 1; SET LOCAL quote_all_identifiers = off;
+    SET LOCAL work_mem = '1MB';
     %s; ROLLBACK TO lockstep_dependencies; RELEASE lockstep_dependencies
     """
         .formatted(
