@@ -80,9 +80,9 @@ public final class ChangePlanner {
           connection,
           "SET LOCAL jit = off; SET LOCAL lock_timeout = '5s'; SET LOCAL statement_timeout ="
               + " '20s'");
-      HierarchyDefinition hierarchy = HierarchyDefinition.readHierarchy(connection, scratch);
+      HierarchyDefinition parent = HierarchyDefinition.readParent(connection, scratch);
       SwapPreconditions.checkStatements(connection, scratch, scripts);
-      hierarchy.withoutPartitions().createShadow(connection);
+      parent.createShadow(connection);
       String probe = scratch.qualifyShadow(PROBE_PARTITION);
       PartitionKeys.createUnboundedPartition(connection, scratch.getShadowTable(), probe);
 

@@ -58,8 +58,7 @@ public record DependencyTable(TableLayout layout, ChangePlan plan, String namesp
       return;
     }
     Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
-    HierarchyDefinition.readHierarchy(connection, layout.withShadowNamespace(namespace))
-        .withoutPartitions()
+    HierarchyDefinition.readParent(connection, layout.withShadowNamespace(namespace))
         .createShadow(connection);
     VerbatimSql.executeAll(
         connection,

@@ -57,9 +57,20 @@ public record HierarchyDefinition(
   /** Reads the live hierarchy of {@code layout}. */
   public static HierarchyDefinition readHierarchy(Connection connection, TableLayout layout)
       throws SQLException {
+    return readLevels(connection, layout, Integer.MAX_VALUE);
+  }
+
+  /** Reads the live hierarchy without the partitions and their indexes. */
+  public static HierarchyDefinition readParent(Connection connection, TableLayout layout)
+      throws SQLException {
+    return readLevels(connection, layout, 0);
+  }
+
+  private static HierarchyDefinition readLevels(Connection connection, TableLayout layout, int maxLevel)
+      throws SQLException {
     String table = layout.getLiveTable();
     List<RelationDefinition> relations =
-        RelationDefinition.readRelations(connection, layout, layout.tableName());
+        RelationDefinition.readRelations(connection, layout, layout.tableName(), maxLevel);
     if (relations.isEmpty() || relations.getFirst().bound() != null) {
       throw SqlFailures.createRefusal(
           "\"%s\" is not the parent of a partitioned table".formatted(layout.tableName()));
@@ -67,7 +78,7 @@ public record HierarchyDefinition(
     return new HierarchyDefinition(
         layout,
         relations,
-        IndexDefinition.readIndexes(connection, table),
+        IndexDefinition.readIndexes(connection, table, maxLevel),
         CheckConstraint.readConstraints(connection, table),
         OwnedSequence.readSequences(connection, layout, table));
   }

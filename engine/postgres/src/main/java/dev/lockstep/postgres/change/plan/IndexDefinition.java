@@ -94,13 +94,19 @@ public record IndexDefinition(
           (SELECT format(' TABLESPACE %I', spcname) FROM pg_tablespace WHERE oid = c.reltablespace),
           pg_get_expr(i.indpred, i.indrelid)
           OFFSET 0) deparsed(portable_method, constraint_text, tablespace_clause, predicate)
-      WHERE i.indrelid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
+      WHERE i.indrelid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass) WHERE level <= ?))
         AND (i.indisvalid OR c.relkind = 'I') AND c.relname !~ ?
       ORDER BY c.oid
       """;
 
   /** Reads the indexes of a partitioned table and its partitions, or of one attached partition. */
   public static List<IndexDefinition> readIndexes(Connection connection, String table)
+      throws SQLException {
+    return readIndexes(connection, table, Integer.MAX_VALUE);
+  }
+
+  /** A {@code maxLevel} of 0 omits the indexes of the partitions. */
+  static List<IndexDefinition> readIndexes(Connection connection, String table, int maxLevel)
       throws SQLException {
     return Jdbc.queryList(
         connection,
@@ -125,6 +131,7 @@ public record IndexDefinition(
                 row.getString("parent_name"),
                 row.getLong("creation_rank")),
         table,
+        maxLevel,
         TableLayout.TEMPORARY_NAME_PATTERN);
   }
 

@@ -65,7 +65,7 @@ public record RelationDefinition(
                 AND (attstattarget >= 0 OR attoptions IS NOT NULL OR attacl IS NOT NULL)
               ORDER BY 1) AS column_statements
       FROM pg_class c, format('%I.%I', ?::text, c.relname) copy
-      WHERE c.oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
+      WHERE c.oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass) WHERE level <= ?))
       ORDER BY c.relispartition, c.oid
       """
           .replace(
@@ -84,6 +84,12 @@ public record RelationDefinition(
   /** Reads the live relation {@code name} and then its partitions. */
   public static List<RelationDefinition> readRelations(
       Connection connection, TableLayout layout, String name) throws SQLException {
+    return readRelations(connection, layout, name, Integer.MAX_VALUE);
+  }
+
+  /** A {@code maxLevel} of 0 omits the partitions. */
+  static List<RelationDefinition> readRelations(
+      Connection connection, TableLayout layout, String name, int maxLevel) throws SQLException {
     return Jdbc.queryList(
         connection,
         QUERY,
@@ -98,7 +104,7 @@ public record RelationDefinition(
                 VerbatimSql.getStrings(row, "table_statements"),
                 VerbatimSql.getStrings(row, "column_statements")),
         layout.shadowNamespace(),
-        layout.qualifyLive(name));
+        layout.qualifyLive(name), maxLevel);
   }
 
   /**
