@@ -236,6 +236,69 @@ GRANT USAGE ON SCHEMA tools TO PUBLIC
     }
   }
 
+  /** The planner folds the IMMUTABLE function, so its result changes only with a new plan. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void captureDdlKeepsCachedPlans(boolean upgrades) throws Exception {
+    try (TemporaryPostgres postgres = new TemporaryPostgres().start();
+        Connection admin = postgres.getAdminLogin().openConnection();
+        Connection agent = postgres.getAgentLogin().openConnection()) {
+      ClientRoles.installRoles(postgres.getAdminLogin());
+      if (upgrades) {
+        for (String name : List.of("flag_routines", "isolate_routines")) {
+          Jdbc.execute(
+              admin,
+              """
+              CREATE OR REPLACE FUNCTION lockstep_isolation.%s() RETURNS event_trigger LANGUAGE plpgsql
+              SECURITY DEFINER SET session_replication_role = replica AS 'BEGIN END'
+              """
+                  .formatted(name));
+        }
+        ClientRoles.installRoles(postgres.getAdminLogin());
+      }
+      Jdbc.execute(
+          agent,
+          """
+          CREATE SCHEMA lockstep_t1_w2; CREATE SEQUENCE lockstep_t1_w2.watermark;
+          CREATE FUNCTION lockstep_t1_w2.read_setting() RETURNS text LANGUAGE plpgsql IMMUTABLE
+            AS $$ BEGIN RETURN current_setting('test.value'); END $$;
+          PREPARE folded AS SELECT lockstep_t1_w2.read_setting()
+          """);
+      Jdbc.execute(agent, "SET test.value = 'first plan'; EXECUTE folded");
+
+      Jdbc.execute(
+          agent,
+          """
+          SET test.value = 'second plan'; GRANT SELECT ON lockstep_t1_w2.watermark TO PUBLIC;
+          CREATE FUNCTION lockstep_t1_w2.capture() RETURNS int RETURN 1
+          """);
+
+      assertThat(Jdbc.queryList(agent, "EXECUTE folded", row -> row.getString(1)))
+          .containsExactly("first plan");
+    }
+  }
+
+  /** With the value replica, the client's later statements would fire no trigger. */
+  @Test
+  void routineDdlRestoresTheReplicationRole() throws Exception {
+    try (TemporaryPostgres postgres = new TemporaryPostgres().start();
+        Connection client = postgres.getAdminLogin().openConnection()) {
+      ClientRoles.installRoles(postgres.getAdminLogin());
+      Jdbc.execute(client, "SET SESSION AUTHORIZATION operator; BEGIN");
+
+      Jdbc.execute(
+          client,
+          "CREATE FUNCTION public.get_one() RETURNS int RETURN 1; GRANT EXECUTE ON FUNCTION public.get_one TO application");
+
+      assertThat(
+              Jdbc.queryList(
+                  client,
+                  "SELECT concat_ws(' ', prosecdef, current_setting('session_replication_role')) FROM pg_proc WHERE proname = 'get_one'",
+                  row -> row.getString(1)))
+          .containsExactly("t origin");
+    }
+  }
+
   /** Creates and selects the role under which release 0.1.0 runs the DDL of clients. */
   private static void selectRoutineRole(TemporaryPostgres postgres, Connection client)
       throws SQLException {
