@@ -139,14 +139,14 @@ final class DescriptionQuery {
           WHERE (t.tableoid, t.oid) = (classid, objid) AND tgname ~ temporary_name OFFSET 0)
       """;
 
-  /** The parameters are the pattern of the names to omit, and the partitioned table. */
+  /** The parameters are the pattern of the names to omit, the partitioned table, and the names of the relations to describe, or null for all. */
   static final String SQL =
       """
       SELECT c.relname, kind, name, definition,
         ARRAY(SELECT unnest(ARRAY[key, value]) FROM jsonb_each_text(properties - 'tableoid')
               WHERE value IS NOT NULL) AS properties
       FROM CAST(? AS text) temporary_name, pg_partition_tree(to_regclass(?)),
-        LATERAL (SELECT tableoid, * FROM pg_class WHERE oid = relid OFFSET 0) c,
+        LATERAL (SELECT tableoid, * FROM pg_class WHERE oid = relid AND (relname = ANY (?::name[])) IS NOT FALSE OFFSET 0) c,
         LATERAL (%s OFFSET 0) object(kind, name, definition, rank, properties)
       ORDER BY level, c.relname, kind, rank, definition COLLATE "C", name COLLATE "C"
       """

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The canonical description of a parent table or a partition. It does not depend on the history of
@@ -57,6 +58,12 @@ public record RelationDescription(String name, List<CatalogObject> objects) {
    */
   public static List<RelationDescription> readHierarchy(Connection connection, String table)
       throws SQLException {
+    return readRelations(connection, table, null);
+  }
+
+  /** Like {@link #readHierarchy}, but describes only {@code relationNames} unless that is null. */
+  public static List<RelationDescription> readRelations(Connection connection, String table, @Nullable List<String> relationNames)
+      throws SQLException {
     Map<String, List<CatalogObject>> objects = new LinkedHashMap<>();
     for (Map.Entry<String, CatalogObject> entry :
         Jdbc.queryList(
@@ -64,7 +71,7 @@ public record RelationDescription(String name, List<CatalogObject> objects) {
             DescriptionQuery.SQL,
             row -> Map.entry(row.getString("relname"), mapObject(row)),
             TableLayout.TEMPORARY_NAME_PATTERN,
-            table)) {
+            table, relationNames == null ? null : relationNames.toArray(String[]::new))) {
       objects.computeIfAbsent(entry.getKey(), _ -> new ArrayList<>()).add(entry.getValue());
     }
     return objects.entrySet().stream()

@@ -21,6 +21,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Runs the statements of a swap on empty clones of the live table, its dependent objects and the
@@ -99,11 +100,18 @@ public record SwapRehearsal(TableLayout layout, ChangePlan plan, ShardEnvironmen
   /** Omits the partitions that {@code text} does not name, because there can be thousands. */
   private static HierarchyDefinition readNamedPartitions(
       Connection connection, TableLayout layout, String text) throws SQLException {
+    Predicate<String> isNamed = name -> text.contains(name.replace("\"", "\"\""));
+    List<String> partitionNames = Jdbc.queryList(connection,
+            "SELECT (SELECT relname FROM pg_class WHERE oid = inhrelid) FROM pg_inherits WHERE inhparent = ?::regclass",
+            row -> row.getString(1), layout.getLiveTable());
+    if (partitionNames.stream().noneMatch(isNamed)) {
+      return HierarchyDefinition.readParent(connection, layout);
+    }
     HierarchyDefinition live = HierarchyDefinition.readHierarchy(connection, layout);
     return live.withoutPartitions(
         live.getPartitions().stream()
             .map(RelationDefinition::name)
-            .filter(name -> !text.contains(name.replace("\"", "\"\"")))
+            .filter(isNamed.negate())
             .toList());
   }
 

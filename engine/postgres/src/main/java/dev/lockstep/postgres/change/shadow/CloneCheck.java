@@ -5,6 +5,7 @@ import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
 import dev.lockstep.postgres.change.plan.Privileges;
+import dev.lockstep.postgres.change.plan.RelationDefinition;
 import dev.lockstep.postgres.definition.CatalogObject;
 import dev.lockstep.postgres.definition.RelationDescription;
 import java.sql.Connection;
@@ -31,10 +32,11 @@ public final class CloneCheck {
       throws SQLException {
     TableLayout layout = source.layout();
     Privileges.checkGrantors(connection, layout);
-    Map<String, RelationDescription> live = readClonedParts(connection, layout.getLiveTable());
+    List<String> names = source.relations().stream().map(RelationDefinition::name).toList();
+    Map<String, RelationDescription> live = readClonedParts(connection, layout.getLiveTable(), names);
     // The fingerprints detect a partition that a direct client has created or dropped since.
     List<String> differences =
-        readClonedParts(connection, layout.getShadowTable()).values().stream()
+        readClonedParts(connection, layout.getShadowTable(), names).values().stream()
             .flatMap(
                 clone ->
                     live.getOrDefault(clone.name(), clone).findDifferences(clone).stream()
@@ -54,9 +56,9 @@ public final class CloneCheck {
   }
 
   private static Map<String, RelationDescription> readClonedParts(
-      Connection connection, String table) throws SQLException {
+      Connection connection, String table, List<String> names) throws SQLException {
     Map<String, RelationDescription> relations = new TreeMap<>();
-    for (RelationDescription relation : RelationDescription.readHierarchy(connection, table)) {
+    for (RelationDescription relation : RelationDescription.readRelations(connection, table, names)) {
       relations.put(
           relation.name(),
           relation.withoutObjects(CloneCheck::isOmitted).withoutProperties(SWAP_PROPERTIES));
