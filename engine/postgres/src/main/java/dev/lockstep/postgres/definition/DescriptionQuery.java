@@ -139,7 +139,10 @@ final class DescriptionQuery {
           WHERE (t.tableoid, t.oid) = (classid, objid) AND tgname ~ temporary_name OFFSET 0)
       """;
 
-  /** The parameters are the pattern of the names to omit, the partitioned table, and the names of the relations to describe, or null for all. */
+  /**
+   * The parameters are the pattern of the names to omit, the partitioned table, and the names of
+   * the relations to describe, or null for all.
+   */
   static final String SQL =
       """
       SELECT c.relname, kind, name, definition,

@@ -62,7 +62,8 @@ public record RelationDescription(String name, List<CatalogObject> objects) {
   }
 
   /** Like {@link #readHierarchy}, but describes only {@code relationNames} unless that is null. */
-  public static List<RelationDescription> readRelations(Connection connection, String table, @Nullable List<String> relationNames)
+  public static List<RelationDescription> readRelations(
+      Connection connection, String table, @Nullable List<String> relationNames)
       throws SQLException {
     Map<String, List<CatalogObject>> objects = new LinkedHashMap<>();
     for (Map.Entry<String, CatalogObject> entry :
@@ -71,7 +72,8 @@ public record RelationDescription(String name, List<CatalogObject> objects) {
             DescriptionQuery.SQL,
             row -> Map.entry(row.getString("relname"), mapObject(row)),
             TableLayout.TEMPORARY_NAME_PATTERN,
-            table, relationNames == null ? null : relationNames.toArray(String[]::new))) {
+            table,
+            relationNames == null ? null : relationNames.toArray(String[]::new))) {
       objects.computeIfAbsent(entry.getKey(), _ -> new ArrayList<>()).add(entry.getValue());
     }
     return objects.entrySet().stream()

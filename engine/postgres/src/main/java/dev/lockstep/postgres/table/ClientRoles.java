@@ -117,7 +117,9 @@ public final class ClientRoles {
       if (isTrue(connection, RoutineRole.IS_OUTDATED)) {
         Jdbc.execute(
             connection,
-            RoutineRole.CREATE_ISOLATION_FUNCTION + RoutineGrants.CREATE_TUPLE_FUNCTION + RoutineGrants.CREATE_FLAG_FUNCTION);
+            RoutineRole.CREATE_ISOLATION_FUNCTION
+                + RoutineGrants.CREATE_TUPLE_FUNCTION
+                + RoutineGrants.CREATE_FLAG_FUNCTION);
       }
       if (isTrue(connection, NestedDdlGuard.IS_MISSING)) {
         Jdbc.execute(connection, NestedDdlGuard.INSTALL_SCRIPT);

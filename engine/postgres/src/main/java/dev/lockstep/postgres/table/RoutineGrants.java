@@ -122,8 +122,8 @@ final class RoutineGrants {
       """;
 
   /**
-   * PostgreSQL reports neither the objects nor the grantees of a GRANT or REVOKE.
-   * It writes a new pg_proc tuple for each object, and the statement ends with the grantees.
+   * PostgreSQL reports neither the objects nor the grantees of a GRANT or REVOKE. It writes a new
+   * pg_proc tuple for each object, and the statement ends with the grantees.
    *
    * <p>The default grant to application stands for PostgreSQL's to PUBLIC, so a statement that
    * names PUBLIC replaces it. Nothing restores a default grant that lacks the flag {@code revoked}.

@@ -58,9 +58,9 @@ public final class RoutineRole {
 
   /**
    * An IMMUTABLE function in C reads no table. Administration tools keep their caller's role, and a
-   * routine that clients cannot call keeps its owner. The value replica of
-   * session_replication_role prevents recursion, and the SET clause restores the caller's. It is
-   * assigned after the early returns, because each new value discards the session's cached plans.
+   * routine that clients cannot call keeps its owner. The value replica of session_replication_role
+   * prevents recursion, and the SET clause restores the caller's. It is assigned after the early
+   * returns, because each new value discards the session's cached plans.
    */
   static final String CREATE_ISOLATION_FUNCTION =
       """

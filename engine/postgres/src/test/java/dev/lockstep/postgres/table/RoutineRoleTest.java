@@ -288,12 +288,14 @@ GRANT USAGE ON SCHEMA tools TO PUBLIC
 
       Jdbc.execute(
           client,
-          "CREATE FUNCTION public.get_one() RETURNS int RETURN 1; GRANT EXECUTE ON FUNCTION public.get_one TO application");
+          "CREATE FUNCTION public.get_one() RETURNS int RETURN 1; GRANT EXECUTE ON FUNCTION"
+              + " public.get_one TO application");
 
       assertThat(
               Jdbc.queryList(
                   client,
-                  "SELECT concat_ws(' ', prosecdef, current_setting('session_replication_role')) FROM pg_proc WHERE proname = 'get_one'",
+                  "SELECT concat_ws(' ', prosecdef, current_setting('session_replication_role'))"
+                      + " FROM pg_proc WHERE proname = 'get_one'",
                   row -> row.getString(1)))
           .containsExactly("t origin");
     }

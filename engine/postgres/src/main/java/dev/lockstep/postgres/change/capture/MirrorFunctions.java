@@ -5,6 +5,7 @@ import static dev.lockstep.core.Sql.quoteLiteral;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.checkpoint.Checkpoints;
 import dev.lockstep.postgres.change.checkpoint.PartitionTables;
 import dev.lockstep.postgres.change.plan.ColumnLineage;
@@ -13,7 +14,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import dev.lockstep.postgres.change.VerbatimSql;
 import java.util.Map;
 
 /**
@@ -171,7 +171,8 @@ public record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
         .formatted(getRetiredFunction(layout), CaptureTriggers.RAISE_SERIALIZATION_FAILURE);
   }
 
-  private String buildMirrorFunction(Connection connection, PartitionTables partition, String template, String transactionId)
+  private String buildMirrorFunction(
+      Connection connection, PartitionTables partition, String template, String transactionId)
       throws SQLException {
     RowMapping mapping = lineage.mapping();
     String shadow = partition.getShadowTable();
@@ -181,30 +182,29 @@ public record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
     return CaptureTriggers.buildFunction(
         partition.getTriggerFunction(),
         buildClauses(),
-        template
-            .formatted(
-                buildRetirementCheck(),
-                CaptureTriggers.REFUSE_TRUNCATE,
-                defersConstraints(connection, partition)
-                    ? DEFER_CONSTRAINTS.formatted(quoteLiteral(shadow))
-                    : "",
-                new CaptureTriggers(lineage.mapping().loggedColumns()).buildSameKeyCondition(),
-                lineage.buildUpdate(
-                    shadow,
-                    locator,
-                    keyMatch,
-                    "SELECT NEW.*",
-                    CaptureTriggers.buildToastUnchangedCondition(connection, partition)),
-                "DELETE FROM %s shadow USING %s WHERE %s".formatted(shadow, locator, keyMatch),
-                RECORD_MISSING_ROW.formatted(
-                    transactionId,
-                    partition.getLogTable(),
-                    CaptureTriggers.RAISE_SERIALIZATION_FAILURE,
-                    ADD_TO_MISSING_COUNT.formatted(1)),
-                SKIP_INSERT.formatted(ADD_TO_MISSING_COUNT.formatted(-1)),
-                mapping.buildInsert(shadow, "SELECT NEW.*"),
-                pendingDeletes.buildConsumption(),
-                pendingDeletes.buildEviction(shadow)));
+        template.formatted(
+            buildRetirementCheck(),
+            CaptureTriggers.REFUSE_TRUNCATE,
+            defersConstraints(connection, partition)
+                ? DEFER_CONSTRAINTS.formatted(quoteLiteral(shadow))
+                : "",
+            new CaptureTriggers(lineage.mapping().loggedColumns()).buildSameKeyCondition(),
+            lineage.buildUpdate(
+                shadow,
+                locator,
+                keyMatch,
+                "SELECT NEW.*",
+                CaptureTriggers.buildToastUnchangedCondition(connection, partition)),
+            "DELETE FROM %s shadow USING %s WHERE %s".formatted(shadow, locator, keyMatch),
+            RECORD_MISSING_ROW.formatted(
+                transactionId,
+                partition.getLogTable(),
+                CaptureTriggers.RAISE_SERIALIZATION_FAILURE,
+                ADD_TO_MISSING_COUNT.formatted(1)),
+            SKIP_INSERT.formatted(ADD_TO_MISSING_COUNT.formatted(-1)),
+            mapping.buildInsert(shadow, "SELECT NEW.*"),
+            pendingDeletes.buildConsumption(),
+            pendingDeletes.buildEviction(shadow)));
   }
 
   /** Makes the template {@code body} run under {@code settings}, and then restore the writer's. */

@@ -68,7 +68,8 @@ public final class TriggerRemoval {
         System.nanoTime());
     String wait = null;
     for (int start = 0; start < tables.size(); start += BATCH_SIZE) {
-      List<TableTriggers> batch = tables.subList(start, Math.min(tables.size(), start + BATCH_SIZE));
+      List<TableTriggers> batch =
+          tables.subList(start, Math.min(tables.size(), start + BATCH_SIZE));
       wait = dropBatch(batch).orElse(wait);
     }
     if (wait != null) {
@@ -77,12 +78,19 @@ public final class TriggerRemoval {
   }
 
   /** Returns the blockers of the last table of {@code batch} that it has skipped. */
-  private Optional<String> dropBatch(List<TableTriggers> batch) throws SQLException, InterruptedException {
+  private Optional<String> dropBatch(List<TableTriggers> batch)
+      throws SQLException, InterruptedException {
     List<String> names = batch.stream().map(TableTriggers::table).toList();
-    boolean mayBeBlocked = recurring.isDetected() || connections.callWithConnection(connection -> LockHolder.readRelationHolders(connection, names)).stream().anyMatch(TriggerRemoval::isLongHolder);
+    boolean mayBeBlocked =
+        recurring.isDetected()
+            || connections
+                .callWithConnection(connection -> LockHolder.readRelationHolders(connection, names))
+                .stream()
+                .anyMatch(TriggerRemoval::isLongHolder);
     String wait = null;
     for (TableTriggers triggers : batch) {
-      List<LockHolder> blockers = mayBeBlocked || triggers.partitioned() ? readLongHolders(triggers.table()) : List.of();
+      List<LockHolder> blockers =
+          mayBeBlocked || triggers.partitioned() ? readLongHolders(triggers.table()) : List.of();
       if (blockers.isEmpty() && !recurring.isDetected()) {
         dropWithoutTermination(triggers);
       } else if (blockers.stream()
@@ -143,7 +151,8 @@ public final class TriggerRemoval {
   }
 
   private static boolean isLongHolder(LockHolder holder) {
-    return !holder.isAutovacuum() && (holder.kind() == LockHolder.Kind.PREPARED
-                    || holder.age().compareTo(LockPolicy.LONG_TRANSACTION_AGE) > 0);
+    return !holder.isAutovacuum()
+        && (holder.kind() == LockHolder.Kind.PREPARED
+            || holder.age().compareTo(LockPolicy.LONG_TRANSACTION_AGE) > 0);
   }
 }

@@ -101,9 +101,13 @@ public record SwapRehearsal(TableLayout layout, ChangePlan plan, ShardEnvironmen
   private static HierarchyDefinition readNamedPartitions(
       Connection connection, TableLayout layout, String text) throws SQLException {
     Predicate<String> isNamed = name -> text.contains(name.replace("\"", "\"\""));
-    List<String> partitionNames = Jdbc.queryList(connection,
-            "SELECT (SELECT relname FROM pg_class WHERE oid = inhrelid) FROM pg_inherits WHERE inhparent = ?::regclass",
-            row -> row.getString(1), layout.getLiveTable());
+    List<String> partitionNames =
+        Jdbc.queryList(
+            connection,
+            "SELECT (SELECT relname FROM pg_class WHERE oid = inhrelid) FROM pg_inherits WHERE"
+                + " inhparent = ?::regclass",
+            row -> row.getString(1),
+            layout.getLiveTable());
     if (partitionNames.stream().noneMatch(isNamed)) {
       return HierarchyDefinition.readParent(connection, layout);
     }

@@ -66,8 +66,8 @@ public record HierarchyDefinition(
     return readLevels(connection, layout, 0);
   }
 
-  private static HierarchyDefinition readLevels(Connection connection, TableLayout layout, int maxLevel)
-      throws SQLException {
+  private static HierarchyDefinition readLevels(
+      Connection connection, TableLayout layout, int maxLevel) throws SQLException {
     String table = layout.getLiveTable();
     List<RelationDefinition> relations =
         RelationDefinition.readRelations(connection, layout, layout.tableName(), maxLevel);

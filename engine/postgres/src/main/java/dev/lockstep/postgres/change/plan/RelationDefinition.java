@@ -104,7 +104,8 @@ public record RelationDefinition(
                 VerbatimSql.getStrings(row, "table_statements"),
                 VerbatimSql.getStrings(row, "column_statements")),
         layout.shadowNamespace(),
-        layout.qualifyLive(name), maxLevel);
+        layout.qualifyLive(name),
+        maxLevel);
   }
 
   /**

@@ -122,8 +122,7 @@ final class SampleConversion {
     if (ranges.isEmpty()) {
       return Optional.empty();
     }
-    HierarchyDefinition.readParent(connection, scratch)
-        .createShadow(connection);
+    HierarchyDefinition.readParent(connection, scratch).createShadow(connection);
     String sample = scratch.qualifyShadow("lockstep_sample");
     PartitionKeys.createUnboundedPartition(connection, scratch.getShadowTable(), sample);
     boolean isCopy = plan.strategy() == Strategy.COPY;

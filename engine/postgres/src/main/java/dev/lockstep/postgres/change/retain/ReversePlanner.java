@@ -54,8 +54,7 @@ public final class ReversePlanner {
       for (DdlStatement statement : statements) {
         checkStatement(connection, statement);
       }
-      HierarchyDefinition.readParent(connection, scratch)
-          .createShadow(connection);
+      HierarchyDefinition.readParent(connection, scratch).createShadow(connection);
       RowMapping forward =
           ShadowDdl.applyStatements(
                   connection,

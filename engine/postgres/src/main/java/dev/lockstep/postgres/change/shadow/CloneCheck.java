@@ -33,7 +33,8 @@ public final class CloneCheck {
     TableLayout layout = source.layout();
     Privileges.checkGrantors(connection, layout);
     List<String> names = source.relations().stream().map(RelationDefinition::name).toList();
-    Map<String, RelationDescription> live = readClonedParts(connection, layout.getLiveTable(), names);
+    Map<String, RelationDescription> live =
+        readClonedParts(connection, layout.getLiveTable(), names);
     // The fingerprints detect a partition that a direct client has created or dropped since.
     List<String> differences =
         readClonedParts(connection, layout.getShadowTable(), names).values().stream()
@@ -58,7 +59,8 @@ public final class CloneCheck {
   private static Map<String, RelationDescription> readClonedParts(
       Connection connection, String table, List<String> names) throws SQLException {
     Map<String, RelationDescription> relations = new TreeMap<>();
-    for (RelationDescription relation : RelationDescription.readRelations(connection, table, names)) {
+    for (RelationDescription relation :
+        RelationDescription.readRelations(connection, table, names)) {
       relations.put(
           relation.name(),
           relation.withoutObjects(CloneCheck::isOmitted).withoutProperties(SWAP_PROPERTIES));
