@@ -77,15 +77,6 @@ record RetentionCapture(RetentionState state, ReverseMapping mapping) {
       END
       """;
 
-  /** A client's BEFORE UPDATE row trigger can assign the partition key in any UPDATE. */
-  private static final String QUERY_ROW_MOVEMENT_EVENT =
-      """
-      SELECT CASE WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = partrelid AND tgtype & 19 = 19 AND tgname !~ ?)
-        THEN 'UPDATE' ELSE format('UPDATE OF %I', attname) END
-      FROM pg_partitioned_table JOIN pg_attribute ON (attrelid, attnum) = (partrelid, partattrs[0])
-      WHERE partrelid = ?::regclass
-      """;
-
   /** Creates the log and the trigger function. {@code newTable} supplies the column types. */
   void createLog(Connection connection, String newTable) throws SQLException {
     String sequence = state.getPositionSequence();
@@ -143,11 +134,11 @@ record RetentionCapture(RetentionState state, ReverseMapping mapping) {
               quoteLiteral(Long.toString(column.writeMask()))));
     }
     if (mapping.hasOldValues()) {
-      String event = buildRowMovementEvent(connection, layout);
+      // UPDATE OF the partition key would miss one of several UPDATEs in a statement.
       statements.add(
-          buildTrigger(layout, "update_start", "BEFORE " + event, layout.getLiveTable(), "", ""));
+          buildTrigger(layout, "update_start", "BEFORE UPDATE", layout.getLiveTable(), "", ""));
       statements.add(
-          buildTrigger(layout, "update_end", "AFTER " + event, layout.getLiveTable(), "", ""));
+          buildTrigger(layout, "update_end", "AFTER UPDATE", layout.getLiveTable(), "", ""));
     }
     for (RetentionState.PartitionRecord partition : state.readPartitions(connection)) {
       if (partition.liveOid() != 0) {
@@ -159,17 +150,6 @@ record RetentionCapture(RetentionState state, ReverseMapping mapping) {
     DirectWriteFence fence = new DirectWriteFence(layout);
     fence.allowWrites(connection);
     Jdbc.execute(connection, fence.buildTriggerScript(layout.getLiveTable()));
-  }
-
-  /** Returns the trigger event of the statements that can move a row to another partition. */
-  private static String buildRowMovementEvent(Connection connection, TableLayout layout)
-      throws SQLException {
-    return Jdbc.queryOne(
-        connection,
-        QUERY_ROW_MOVEMENT_EVENT,
-        row -> row.getString(1),
-        TableLayout.TEMPORARY_NAME_PATTERN,
-        layout.getLiveTable());
   }
 
   /** Keeps a write from reaching only the tables that the reverse change retires. */
