@@ -267,7 +267,7 @@ class Audit:
 
 def run_audit():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=int, default=200, help="the duration of the random faults")
+    parser.add_argument("--seconds", type=int, default=180, help="the duration of the random faults")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--logs", type=Path, help="a directory that receives the logs of the nodes")
     arguments = parser.parse_args()

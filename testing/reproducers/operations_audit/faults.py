@@ -59,10 +59,11 @@ class FaultInjector:
 
     def inject_faults(self, stop_event):
         faults = [(fault, role) for role in ("shard", "coordinator", "metadata") for fault in ("kill", "pause")]
-        faults += [("kill", "shard"), ("kill", "gateway"), ("slow", DISK_NODE), ("full", "storage")]
+        faults += [("kill", "gateway"), ("full", "storage")]
         self.random.shuffle(faults)
+        faults = [("slow", DISK_NODE), ("kill", "shard"), *faults]
         for fault, target in itertools.cycle(faults):
-            if stop_event.wait(self.random.uniform(8, 14)):
+            if stop_event.wait(self.random.uniform(4, 8)):
                 return
             with self.apply_fault(fault, target):
                 time.sleep(self.random.uniform(1, 5) if fault in ("kill", "pause") else 14)

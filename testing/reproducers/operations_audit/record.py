@@ -212,7 +212,12 @@ class Client:
         rows_by_key = {key: row}
 
         def send_statement():
-            result = self.connection.execute(f"{statement} RETURNING amount").fetchone()
+            try:
+                result = self.connection.execute(f"{statement} RETURNING amount").fetchone()
+            except psycopg.errors.ObjectNotInPrerequisiteState:
+                if key[0] // RANGE_SECONDS >= time.time() // RANGE_SECONDS - KEPT_RANGE_COUNT:
+                    self.table.errors.append((time.time(), time.time(), "closed", f"{key} is in a kept range"))
+                raise
             if result is None and not self.table.has_policy:
                 self.table.errors.append((time.time(), time.time(), "lost", f"{statement} found no row"))
             if result and row and len(row.amounts) > 1:
