@@ -135,7 +135,8 @@ class RevertAndRepackCrashMatrix {
       "--relocate=always",
       "--detach",
       "-c",
-      "ALTER TABLE events ALTER amount TYPE int, DROP note; ALTER TABLE ledger ALTER amount TYPE int"
+      "ALTER TABLE events ALTER amount TYPE int, DROP note; ALTER TABLE ledger ALTER amount TYPE"
+          + " int"
     };
   }
 
