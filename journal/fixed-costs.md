@@ -56,4 +56,56 @@ One run each on one shard with empty partitions and three indexes, from the agen
 | 17 | 922 | 176 | 41 | 148 |
 | 300 | 8,362 | 1,589 | 82 | 2,206 |
 
-Begin is the largest step. Nothing was changed, and no larger table was measured.
+Begin is the largest step.
+
+## Where the time went
+
+The source is the primary's log with `log_min_duration_statement = 0`, summed by statement, for change A and then change B on one table of 300 empty
+partitions with a `bigserial` column. Each column is one run on a shared machine with a load average of 120 to 190, so only large ratios count.
+
+| Cause | Change | Statements | Before, ms | After |
+|---|---|---|--:|--:|
+| Two event triggers set `session_replication_role` on entry. Each new value discards the session's cached plans, so every trigger was planned again for each function and grant. | They set it only when they have work. | 600 `CREATE FUNCTION`, 300 `GRANT` | 2,362 | 353 |
+| The cleanup read `pg_locks` before each `DROP TRIGGER`. | One query for 32 tables, unless it finds a long transaction | 338, then 78 lock queries | 2,620 | 275 |
+| A swap rehearsal cloned the parent, but `CloneCheck` described every live partition. | It describes the cloned relations. | 12 descriptions | 2,030 | 662 |
+| The executor allocated hash tables of `work_mem` for the overestimated recursion of the dependency query, in every plan. | `work_mem` is 1 MB for that query. | The query alone, by hand, four runs | 280 to 332 | 18 to 31 |
+| Planning, the sample and the rehearsal read all partitions' definitions and discarded them. | `HierarchyDefinition.readParent` | All reads of relations and indexes | 1,300 | 769 |
+| Each mirror function read the same settings and transaction id, and had its own round trip. | Once for a group of 64 | Round trips per partition | 5 | 2 |
+
+The last two were not isolated from the noise. At 3,333 partitions, one complete read of the definitions takes 0.5 to 1 s.
+
+**Wrong guess:** that a timeout ends a copy of 1,000 partitions. Before these changes it committed, with a Begin of 43 s and a Prepare of 7 s at a load
+average over 200. No timeout ended a Begin of 351 s. A vote that exceeds its 30 s is closed and opened again, and the mirrored groups stay.
+
+## Against the release
+
+Commit `db3fff21` against `7e6fdd20` with the changes above, in three alternating runs on an otherwise idle 32-core AMD EPYC virtual machine. Each run started four
+clusters of one shard at once: one for three tables of 17 partitions, of which the first is omitted as the warm-up; one for 300; and one for each change at 1,000.
+At 17 and 300, change B followed change A on the same table. The times of `alter --detach` and `wait` include the start of a command.
+The medians of the steps are in [benchmarks.md](../docs/benchmarks.md#many-partitions-on-one-shard).
+
+| | Release | Now |
+|---|--:|--:|
+| `alter --detach`, A, 17 partitions, s | 2.0 to 2.7 | 2.0 to 2.7 |
+| The same at 300 | 4.3, 3.0, 2.8 | 3.7, 2.5, 2.8 |
+| At 1,000 | 4.4, 4.8, 4.4 | 3.8, 3.5, 4.1 |
+| `wait`, A, 300 | 3.1, 2.9, 3.0 | 3.5, 3.9, 4.0 |
+| At 1,000 | 7.6, 7.3, 7.2 | 10.6, 9.9, 10.8 |
+| Longest write, A, 1,000, ms | 529, 406, 457 | 664, 406, 458 |
+| `wait`, B, 300, s | 16.2, 16.1, 15.6 | 12.3, 11.0, 12.5 |
+| Prepare, B, 300 | 4.3, 4.0, 4.0 | 1.6, 1.2, 1.7 |
+| Begin, B, 1,000 | unfinished, 19.1, 19.2 | 16.8, 16.0, 17.5 |
+
+The script ended each run after 62 s, so it has no later step of change B at 1,000 partitions.
+
+## What stands in the way
+
+- **In place, each empty partition takes 3 ms longer than in the release:** 10 ms instead of 7. The steps are unchanged, so it is the index builds. Since the release each has a
+  query for its sort memory, two more threads, a heartbeat and an isolated backend. Their shares were not measured, and nothing was changed.
+- **`ATTACH PARTITION` is quadratic.** At 3,333 partitions Begin used about 105 s of CPU time. The attachments took 62 s of elapsed time, and the profile's top symbols were those that parse the bounds.
+  `CREATE TABLE … PARTITION OF` should halve that, but only for partitions whose columns equal the parent's. It was not tried.
+- **PostgreSQL syncs each new index, also an empty one.** A rewriting `ALTER TABLE` on the empty shadow builds all of them again. In that Begin it took 179 s of the 351, with
+  little CPU time, on a disk that other work had saturated. Only a Begin that clones a sample, and creates the other partitions when their builds start, would avoid that.
+- **The in-place swap** blocked writers for 1,135 ms at 3,333 partitions, at a load average over 100 and with every statement logged: 431 ms for the column, 269 for the index and 265 for the
+  renames. The target is 1 s. The renames could precede the lock in the same transaction, but each further attempt would then repeat them with the gate closed.
+- **At 17 partitions** the start of the command dominates, and the gain of the dependency query is within its spread.
