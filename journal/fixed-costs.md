@@ -98,6 +98,9 @@ The medians of the steps are in [benchmarks.md](../docs/benchmarks.md#many-parti
 
 The script ended each run after 62 s, so it has no later step of change B at 1,000 partitions.
 
+The copy of 3,333 partitions ran once, at a load average over 100. Its cluster was stopped after Begin, and restarted with these changes. The first Prepare took 36 s and so
+missed its vote; the second took 3.5 s, and the change committed. The swap took 1.0 s and the cleanup 76 s. Those steps were not profiled.
+
 ## What stands in the way
 
 - **In place, each empty partition takes 3 ms longer than in the release:** 10 ms instead of 7. The steps are unchanged, so it is the index builds. Since the release each has a
