@@ -38,9 +38,9 @@ The *zoned* runs have nine shard hosts on loopback addresses in three zones, eac
 | P5: each acknowledged write is stored once, and no failed one | Held |
 | P6, P7, P8: fencing, refusal of a second change, no leftovers | Held. Shards rejected a resumed coordinator's steps. |
 | P9: reads are fresh, complete and atomic, batched ones too | Held. The longest operation of a zoned run's own clients took 42 s, at a load average of over 300. |
-| [A write in flight at a failover gets its result](../docs/data-path.md#lost-replies) | Held. The script's and `chaos`'s 18 errors `40003` all followed 30 s without a primary. |
+| [A write in flight at a failover gets its result](../docs/data-path.md#lost-replies) | Held. The script's and `chaos`'s 18 errors `40003` all followed a wait of 30 s. |
 | [Builds leave a slow or full shard, and a move gets another target](../docs/moves.md#moves-during-a-change) | Both occurred, in changes that committed. |
-| [Sources of added moves close their gates first](handoff-order.md) | So in the logged handoffs of two changes that I read, by 80 to 200 ms for three of four early sources. |
+| [Sources of added moves close their gates first](handoff-order.md) | In the logs of two changes, those three sources closed theirs 80 to 200 ms earlier. |
 | [A full disk refuses a change, or makes it wait](../docs/operations.md) | Held; none aborted with `53100`. One client's `COPY` got it, on a volume without a free block. |
 | [A zone can be lost](../docs/replication.md#zones) | Held in eight losses. The longest operation took 3.5 to 18 s, so these runs do not confirm the goal of 4 s. |
 | [Limited handshakes](connection-bursts.md) | The bursts of reads were complete, or failed with a transient error. Their duration was not compared. |
@@ -67,5 +67,5 @@ peak load; network partitions in the zoned runs, where a pause stands for the is
 | The audit reports `53100` as an undocumented error | It does not know that a disk was filled | The script accepts that one error. |
 | A change took 176 s, because its handoffs failed repeatedly | At a load average of 250, drains and votes exceeded their 500 and 700 ms | It committed. That is the documented repetition. |
 | A primary whose disk had filled was cloned | `pg_rewind` failed on the full volume | Known issue `full-disk-clone` |
-| A stall of 8.8 s with two paused nodes | Five such faults took 3.8, 4.7, 4.7, 13.8 and 14.8 s, the last two on the busier machine. In the 13.8 s, elections began after 2.7 s; the slowest primary then needed 1.8 s until its promotion, 2.2 s for its first commit and 2.9 s to start its services. | No cause found that is specific to two nodes |
+| A stall of 8.8 s with two paused nodes | In six such faults the longest operation took 3.8, 4.7, 4.7, 6.6, 13.8 and 14.8 s; the first three had the lowest load average. In the 13.8 s, elections began after 2.7 s; the slowest primary then needed 1.8 s until its promotion, 2.2 s for its first commit and 2.9 s to start its services. | No cause found that is specific to two nodes |
 | "all 2 sessions" at a prepare; an ERROR from a deposed source; unlimited cancel connections | Read in the code, and not reproduced. The ERROR is no vote against the change. | Known issues |
