@@ -10,14 +10,15 @@ restore, and no test combined these features, so the check has two tools of its 
 
 ## Runs
 
-PostgreSQL 15, three shards of three replicas, on a shared 32-core machine at a load average of 80 to 650. The clients are closed-loop.
+PostgreSQL 15, three shards of three replicas, on a shared 32-core machine at a load average of up to 650. The clients are closed-loop.
 
 | Run | Commit | Operations | Faults | Result |
 |---|---|---|---|---|
-| Audit, seed 1 | `1821cbb5` | Changes, reverts and repacks as below | 3 kills, 2 pauses; a slow disk, a full disk, a full repository | No verdict: the script misnamed an archive file. Every change and revert committed. |
+| Audit, seed 1 | `1821cbb5` | Changes, reverts, repacks and a move | 3 kills, 2 pauses; a slow disk, a full disk, a full repository | No verdict: the script misnamed an archive file. Every change and revert committed. |
 | Audit, seed 2 | `1821cbb5` | None | The restart of one node | No verdict: `repository backup` failed during a switchover. The script now repeats it. |
 | Audit, seed 2 | `1821cbb5` | 33,997 statements; 9 retained changes (6 with `--relocate always`) and their reverts, 2 repacks, a move; 13 manual and 53 archived drops; 3 clusters and 4 partitions restored | 3 kills, 2 pauses; a full disk; a full repository and archive | 198 snapshots, no violation |
-| Crash matrix | `11da2abc` | 7 crashes in a retained change of two tables with moves, 5 in its revert, 6 in a repack | 54 kills | All 18 passed |
+| Audit, seed 3 | `b51f9363`, before its last rebase | 27,749 statements; 8 retained changes (6 with `--relocate always`) and their reverts, 2 repacks, a move; 11 manual and 43 archived drops; 3 clusters and 4 partitions restored | 4 kills, 2 pauses; a slow disk; a full disk; a full repository and archive | 163 snapshots, no violation |
+| Crash matrix | `5175937b`, before its last rebase | 7 crashes in a retained change of two tables with moves, 5 in its revert, 6 in a repack | 54 kills | All 18 passed |
 
 ## Promises
 
@@ -55,7 +56,7 @@ Two leads were dismissed:
 - **Concurrent partition restores discard each other's staging.** Each export has a directory with its own UUID, and only a node's start and stop delete all of them.
   Four concurrent ones gave the right rows.
 - **279 unclassified `40001` in a chaos run with repacks.** That history was not found, so this is an inference. An earlier one of the same size without a repack (41,287 operations) has 257 of two kinds that
-  REPEATABLE READ gives without any change: a concurrent update, and a cross-shard commit since the snapshot. In the audit, the autocommit clients of seed 2 got none.
+  REPEATABLE READ gives without any change: a concurrent update, and a cross-shard commit since the snapshot. In the audit, the autocommit clients got none in either finished run.
 
 ## "Done when"
 
