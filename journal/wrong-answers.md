@@ -3,7 +3,7 @@
 **Problem.** The known issues had 20 rows of wrong answers and leaks. Each earlier fix of one case was followed by finds beside it. The aims were to end
 every row as PostgreSQL's answer or a refusal, and to leave less code in the gateway's DDL handling, the routine analyses and the catalog emulation.
 
-**Result.** 10 rows are gone, 3 are narrower and 7 are unchanged. **The code has grown**, so the second aim is missed.
+**Result.** 10 rows are gone, 4 are narrower and 6 are unchanged. **The code has grown**, so the second aim is missed.
 
 | Lines, with imports and comments | `db3fff21` | Before, `2b4cb6be` | After |
 |---|--:|--:|--:|
@@ -25,6 +25,7 @@ much untested code was wrong: the differential tests cover `pg_stats`, row types
 | `information_schema` has a list of supported views. | clients7-4 | `check_constraints` is refused also for unpartitioned tables, once a sharded one exists. |
 | Every constraint of another shard has a virtual OID, and so does the argument of a comment function. | clients7-5, clients4-5, sql7-3 | Over 128 constraints on a partition are refused. |
 | A transaction's writes commit before the wait for its last drop. | core5-6, most of commit7-1 | None |
+| A shard whose repair has failed admits no client. | Most of operator3-6 | The last resort needs `--admit-unrepaired` if no repair can succeed. |
 | Only a canonical key identifies a row in a batch. | batch-time | Other writes that return a stored time run one per batch and table. |
 | Only `DO` and `CALL` can create an operator. | plain-operator | None |
 | Index DDL looks an absent name up on the shards that can have it. | clients5-12 | It needs those shards; for an adopted table, all of them. |
@@ -48,7 +49,7 @@ None of these was built.
 | The settings of sql-3 | No privilege covers `SET LOCAL`. The agent would have to cache a graph for each statement and signal its effects, and a computed name could still not be read. |
 | The locks of sql-3 on adopted servers | Lockstep can revoke nothing there. The graph would refuse every write of a table with such a trigger. |
 | commit7-1 | A plain `INSERT` and a batch would have to wait for a prepared transaction with DDL, which a change can delay for hours. |
-| operator3-6 | Holding clients after a failed repair needs an exit for the last resort. A primary must also start without a quorum, so the pending repair would have to be part of its placement. |
+| operator3-6 | A primary must start without a quorum, so the pending repair would have to be part of its placement. |
 | early-types | Its only alternative is the refusal that failed an ordinary migration. |
 | clients5-6, sql-14, clients-10, sql7-2 | The refusal would hit common forms: a `DO` block that reads `information_schema`, a cast of text to a time, `RESTART` in a migration, and `relid::regclass`. |
 | snapshot-imports, operator4-4, operator4-7 | Their files in `bugs/` show that the server, or the old backup, lacks the information. |

@@ -13,3 +13,5 @@
   `operator2/accepted_copy_is_repaired_without_source.py --source-stays-down` is expected to fail on the first limit.
 - **Cost:** the command scans each table that owns a sequence, and clients wait for that and for the acceptance of other shards. One metadata
   query when a primary starts. A new metadata command, and an optional field of `AcceptDataLoss`.
+
+**Later:** a shard whose repair has failed admits no client, and `--source-stays-down` passes. See [wrong answers by cause](../wrong-answers.md).

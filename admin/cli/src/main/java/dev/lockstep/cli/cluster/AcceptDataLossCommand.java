@@ -40,6 +40,13 @@ final class AcceptDataLossCommand implements Callable<Integer> {
   @Option(names = "--confirm", description = "Without it, the possible loss is only reported.")
   boolean confirmed;
 
+  @Option(
+      names = "--admit-unrepaired",
+      description =
+          "Admits clients even if the repair fails. Ids can then repeat, and routines and"
+              + " privileges can be old.")
+  boolean admitsUnrepaired;
+
   record Report(
       int shardId,
       String node,
@@ -114,12 +121,17 @@ final class AcceptDataLossCommand implements Callable<Integer> {
     return true;
   }
 
-  /** Repairs this shard and those that still await a repair, and admits clients to them. */
+  /**
+   * Repairs this shard and those that still await a repair, and admits clients to those that are
+   * repaired.
+   */
   private int repairShard(ClusterConnection connection) throws InterruptedException {
     var timeline = connection.metadata().query(new Query.GetTimeline());
     List<Integer> pendingIds =
         connection.config().listMemberIds().stream().filter(timeline::isRepairPending).toList();
     int exitCode = repairSharedObjects(connection, shardId);
+    boolean hasRepairedObjects = exitCode == 0;
+    boolean hasRepairedSequences = true;
     try {
       if (!new SequenceRepair(connection).repairSequences()) {
         System.err.println(
@@ -128,14 +140,22 @@ final class AcceptDataLossCommand implements Callable<Integer> {
         return exitCode;
       }
     } catch (SQLException | IOException | IllegalStateException failure) {
-      System.err.println(
-          "lockstep: sequences can repeat ids until a repetition of this command succeeds: "
-              + failure.getMessage());
-      exitCode = 1;
+      System.err.println("lockstep: the sequences cannot be advanced: " + failure.getMessage());
+      hasRepairedSequences = false;
     }
     for (int pendingId : pendingIds) {
-      if (pendingId != shardId) {
-        exitCode |= repairSharedObjects(connection, pendingId);
+      boolean isRepaired =
+          (pendingId == shardId
+                  ? hasRepairedObjects
+                  : repairSharedObjects(connection, pendingId) == 0)
+              && hasRepairedSequences;
+      exitCode |= isRepaired ? 0 : 1;
+      if (!isRepaired && !admitsUnrepaired) {
+        System.err.printf(
+            "lockstep: shard %d admits no client until this command succeeds for it, or has"
+                + " --admit-unrepaired%n",
+            pendingId);
+        continue;
       }
       var _ =
           connection
@@ -143,7 +163,7 @@ final class AcceptDataLossCommand implements Callable<Integer> {
               .execute(
                   new PlacementCommand.FinishLossRepair(pendingId, System.currentTimeMillis()));
     }
-    return exitCode;
+    return hasRepairedSequences ? exitCode : 1;
   }
 
   private static int repairSharedObjects(ClusterConnection connection, int shardId)
