@@ -156,9 +156,6 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
     SqlEditor editor = new SqlEditor(query.tokens());
     for (RelationReference reference : query.relations()) {
       if (isCatalogRelation(reference) && CatalogView.isCatalogView(reference.name())) {
-        if (!catalog.tables().isEmpty()) {
-          CatalogView.checkSupported(reference.name());
-        }
         StatisticsColumns statistics =
             StatisticsColumns.isStatisticsView(reference.name())
                 ? StatisticsColumns.readColumns(findStoredColumns(scope), context)

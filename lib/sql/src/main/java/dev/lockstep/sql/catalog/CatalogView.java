@@ -6,7 +6,6 @@ import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.QualifiedName;
-import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Words;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.RelationReference;
@@ -15,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,20 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogView {
   private static final Set<String> OTHER_VIEWS = Words.parseSet("pg_sequences pg_views");
-  private static final Set<String> INFORMATION_SCHEMA_TABLE_VIEWS =
-      Words.parseSet(
-          """
-          tables columns table_constraints key_column_usage constraint_column_usage
-          table_privileges column_privileges role_table_grants role_column_grants
-          """);
-
-  /** The other views of information_schema that sharding does not affect, or that are rewritten. */
-  private static final Pattern SUPPORTED_INFORMATION_SCHEMA_VIEW =
-      Pattern.compile(
-          "schemata|sequences|views|routines|parameters|triggers|referential_constraints|attributes"
-              + "|element_types|character_sets|information_schema_catalog_name|user_defined_types"
-              + "|(collation|domain|foreign_|sql_|user_mapping|view_).*|.*_(roles|authorizations)"
-              + "|(role_)?(routine|udt|usage)_(grants|privileges)");
 
   /** Before version 18, the name of a NOT NULL constraint has the number of its column. */
   private static final String EXCLUDE_EARLY_NOT_NULL =
@@ -48,19 +32,6 @@ final class CatalogView {
         FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class ON oid = attrelid WHERE attname ~ %s)
       """
           .formatted(CatalogTables.EARLY_NAME);
-
-  /** The view shows a table only to its owner, which is no login for a sharded table. */
-  private static final String CONSTRAINT_COLUMNS =
-      """
-      (SELECT * FROM information_schema.constraint_column_usage UNION ALL
-      SELECT pg_catalog.current_database(), nspname, relname, attname, pg_catalog.current_database(), nspname, conname
-      FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_class c ON c.oid = conrelid
-        JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-        JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-      WHERE nspname ~ '^lockstep_t[0-9]+$' AND contype IN ('p', 'u', 'c', 'n') AND conname !~ '^lockstep_'
-        AND pg_catalog.pg_has_role(pg_catalog.to_regrole('operator'), 'USAGE')
-        AND NOT pg_catalog.pg_has_role(relowner, 'USAGE'))
-      """;
 
   private final String viewName;
   private final String relationName;
@@ -86,7 +57,11 @@ final class CatalogView {
 
   /** Returns the tables to which the query restricts a view; empty if it has no such condition. */
   static List<String> findTableNames(RelationReference reference, List<Parameter> parameters) {
-    String column = findTableColumn(reference.name());
+    // Only the replacement of check_constraints has a table column.
+    String column =
+        reference.name().name().equals("check_constraints")
+            ? null
+            : findTableColumn(reference.name());
     return NameCondition.findConditions(reference.getFilter(), parameters).stream()
         .filter(
             condition ->
@@ -104,17 +79,6 @@ final class CatalogView {
         || (CatalogTables.isInPgCatalog(name) && OTHER_VIEWS.contains(name.name()));
   }
 
-  /** Throws 0A000 if the system view {@code name} would omit sharded tables or their partitions. */
-  static void checkSupported(QualifiedName name) {
-    if ("information_schema".equals(name.schema())
-        && !listsPartitions(name)
-        && !SUPPORTED_INFORMATION_SCHEMA_VIEW.matcher(name.name()).matches()) {
-      throw SqlException.createUnsupported(
-          "view " + name + " cannot describe sharded tables",
-          "Use information_schema.columns, or pg_constraint with pg_get_constraintdef(oid).");
-    }
-  }
-
   static boolean listsPartitions(QualifiedName name) {
     return findTableColumn(name) != null;
   }
@@ -122,7 +86,7 @@ final class CatalogView {
   /** Returns the column that names a table, or null if the view has no rows for partitions. */
   private static @Nullable String findTableColumn(QualifiedName view) {
     if ("information_schema".equals(view.schema())) {
-      return INFORMATION_SCHEMA_TABLE_VIEWS.contains(view.name()) ? "table_name" : null;
+      return InformationSchema.findTableColumn(view.name());
     } else if (!CatalogTables.isInPgCatalog(view)) {
       return null;
     } else if (view.name().matches("pg_(tables|indexes|stats)")) {
@@ -155,13 +119,13 @@ final class CatalogView {
                 shardId,
                 renderJsonQuery(
                     names,
-                    hasRelationOids(relationName)
+                    hasRelationOids(relationName) || InformationSchema.hasNotNullRows(relationName)
                         ? renderVirtualOidRow(catalog, shardId)
                         : renderRow(new SequenceOptions(shardId, sequences.stride())))));
     return "[" + String.join(",", context.queryShards(queries)) + "]";
   }
 
-  /** Returns the row {@code v} of a statistics view with the OIDs of {@link RemoteRelations}. */
+  /** Returns the row {@code v} of a view with the OIDs of {@link RemoteRelations}. */
   private String renderVirtualOidRow(Catalog catalog, int shardId) {
     List<String> namesAndOids = new ArrayList<>();
     for (Table table : catalog.tables()) {
@@ -170,6 +134,12 @@ final class CatalogView {
         namesAndOids.add(Long.toString(RemoteRelations.getVirtualOid(partition)));
       }
     }
+    String oidsByName =
+        "pg_catalog.jsonb_object(%s::text[])"
+            .formatted(Sql.quoteLiteral(Sql.formatArray(namesAndOids)));
+    if (!hasRelationOids(relationName)) {
+      return InformationSchema.renderRowWithVirtualOid(oidsByName);
+    }
     String indexOid =
         relationName.endsWith("indexes")
             ? ", 'indexrelid', virtual_oid - 1 + pg_catalog.array_position(%s, v.indexrelid)"
@@ -177,9 +147,9 @@ final class CatalogView {
             : "";
     return """
     (SELECT pg_catalog.jsonb_populate_record(v, pg_catalog.jsonb_build_object('relid', virtual_oid%s))
-     FROM CAST(pg_catalog.jsonb_object(%s::text[]) ->> (v.schemaname || '.' || v.relname) AS int8) AS virtual_oid)
+     FROM CAST(%s ->> (v.schemaname || '.' || v.relname) AS int8) AS virtual_oid)
     """
-        .formatted(indexOid, Sql.quoteLiteral(Sql.formatArray(namesAndOids)));
+        .formatted(indexOid, oidsByName);
   }
 
   private String renderRow(SequenceOptions shardSequences) {
@@ -193,12 +163,14 @@ final class CatalogView {
     if (statistics != null) {
       return statistics.renderSource(renderJsonQuery(tableNames, renderRow(sequences)), remoteRows);
     }
-    return """
-    (SELECT v.* FROM (%1$s) AS local (document),
-       pg_catalog.json_populate_record(NULL::%2$s, document::json) AS v
-     UNION ALL SELECT * FROM pg_catalog.json_populate_recordset(NULL::%2$s, %3$s))
-    """
-        .formatted(renderJsonQuery(tableNames, renderRow(sequences)), viewName, remoteRows);
+    return InformationSchema.removeDuplicates(
+        relationName,
+        """
+        (SELECT v.* FROM (%1$s) AS local (document),
+           pg_catalog.json_populate_record(NULL::%2$s, document::json) AS v
+         UNION ALL SELECT * FROM pg_catalog.json_populate_recordset(NULL::%2$s, %3$s))
+        """
+            .formatted(renderJsonQuery(tableNames, renderRow(sequences)), viewName, remoteRows));
   }
 
   private String renderJsonQuery(List<String> names, String row) {
@@ -214,7 +186,7 @@ pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(%s))::text,
   'owner":"lockstep_routine"', 'owner":"operator"')
 """
                     .formatted(row)),
-            relationName.equals("constraint_column_usage") ? CONSTRAINT_COLUMNS : viewName,
+            InformationSchema.findReplacement(relationName).orElse(viewName),
             renderVisibilityFilter()
                 + (names.isEmpty() ? "" : " AND " + tableColumn + " IN (" + nameList + ")"));
   }
@@ -227,7 +199,9 @@ pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(%s))::text,
     if (tableColumn == null) {
       return viewName.endsWith("schemata\"") ? "schema_name !~ '^lockstep_'" : "true";
     }
-    return (tableColumn.equals("table_name") ? "table_schema" : "schemaname")
+    return (tableColumn.contains("_")
+            ? tableColumn.replaceFirst("_(name|table)$", "_schema")
+            : "schemaname")
         + " !~ '^lockstep_t[0-9]+_'"
         + (statistics == null ? "" : " AND tablename !~ '^lockstep_t[0-9]+_'")
         + (viewName.endsWith("pg_indexes\"") ? " AND indexname !~ '^lockstep_'" : "")

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Catalog queries through a gateway have the results of one PostgreSQL. */
@@ -220,27 +221,72 @@ class CatalogDifferentialTest {
         """);
   }
 
-  @Test
-  void listsTheCheckConstraintsOfAShardedTable() throws Exception {
-    assertSameResult(
-        "SELECT conrelid::regclass::text, pg_get_constraintdef(oid) FROM pg_constraint WHERE"
-            + " conname = 'events_n_check'");
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "check_constraints",
-        "column_udt_usage",
-        "column_column_usage",
-        "column_domain_usage",
-        "constraint_table_usage"
+        // Before version 18, the name of a NOT NULL constraint contains OIDs.
+        "SELECT constraint_schema, regexp_replace(constraint_name, '^[0-9]+_[0-9]+_', ''),"
+            + " check_clause FROM information_schema.check_constraints WHERE constraint_schema ="
+            + " 'public'",
+        "SELECT table_name, check_clause FROM information_schema.table_constraints JOIN"
+            + " information_schema.check_constraints USING (constraint_schema, constraint_name)"
+            + " WHERE table_schema = 'public'",
+        "SELECT check_clause FROM information_schema.table_constraints JOIN"
+            + " information_schema.check_constraints USING (constraint_schema, constraint_name)"
+            + " WHERE table_name = 'events_2'"
       })
-  void refusesAViewThatWouldOmitShardedTables(String view) throws Exception {
-    try (Connection gateway = FIXTURE.getGateway().openConnection(Map.of())) {
-      assertThatThrownBy(() -> Jdbc.execute(gateway, "TABLE information_schema." + view))
-          .hasFieldOrPropertyWithValue("SQLState", "0A000")
-          .hasMessageContaining(view);
+  void listsTheCheckAndNotNullConstraintsOfAllShards(String query) throws Exception {
+    assertSameRows(query);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "column_column_usage, table_schema = 'public'",
+        "column_domain_usage, table_schema = 'public'",
+        "column_udt_usage, udt_schema = 'public' AND table_schema = 'public'",
+        "constraint_table_usage, table_schema = 'public'",
+        "triggers, event_object_schema = 'public'",
+        "triggered_update_columns, event_object_schema = 'public'",
+        "element_types, object_schema = 'public' AND object_type = 'TABLE'",
+        "data_type_privileges, object_schema = 'public' AND object_name ~ '^measures'"
+      })
+  void listsThePartitionsOfAllShards(String view, String condition) throws Exception {
+    assertSameRows("SELECT * FROM information_schema." + view + " WHERE " + condition);
+  }
+
+  @Test
+  void listsTheRoutinesOfAConstraint() throws Exception {
+    assertSameRows(
+        "SELECT constraint_schema, constraint_name, routine_name FROM"
+            + " information_schema.check_constraint_routine_usage JOIN information_schema.routines"
+            + " USING (specific_schema, specific_name) WHERE specific_schema = 'public'");
+  }
+
+  @Test
+  void answersEveryViewOfTheInformationSchema() throws Exception {
+    try (Connection gateway = FIXTURE.getGateway().openConnection()) {
+      List<String> views =
+          Jdbc.queryList(
+              gateway,
+              "SELECT table_name FROM information_schema.tables WHERE table_schema ="
+                  + " 'information_schema'",
+              row -> row.getString(1));
+      assertThat(views).contains("column_options", "routine_table_usage");
+      for (String view : views) {
+        String query =
+            "SELECT count(*) FROM information_schema.%s v WHERE v::text ~ 'lockstep_t[0-9]'";
+        assertThat(queryNumber(gateway, query.formatted(view))).as(view).isZero();
+      }
+    }
+  }
+
+  /** Also fails if {@code query} has no rows. */
+  private static void assertSameRows(String query) throws Exception {
+    assertSameResult(query);
+    try (Connection gateway = FIXTURE.getGateway().openConnection()) {
+      assertThat(queryNumber(gateway, "SELECT count(*) FROM (" + query + ") result")).isPositive();
     }
   }
 

@@ -7,3 +7,13 @@ CREATE TABLE tickets_full (id int PRIMARY KEY) PARTITION BY RANGE (id)
 CREATE TABLE tickets_full_0 PARTITION OF tickets_full FOR VALUES FROM (0) TO (10)
 CREATE TABLE tickets_full_1 PARTITION OF tickets_full FOR VALUES FROM (10) TO (20)
 ALTER TABLE tickets_full REPLICA IDENTITY FULL
+
+CREATE TYPE unit AS ENUM ('kg')
+CREATE DOMAIN quantity AS int NOT NULL CHECK (VALUE >= 0)
+CREATE FUNCTION is_even(int) RETURNS boolean LANGUAGE sql IMMUTABLE AS 'SELECT $1 % 2 = 0'
+CREATE FUNCTION return_new_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
+CREATE TABLE measures (day int PRIMARY KEY, amount quantity CHECK (is_even(amount)), width int NOT NULL, doubled int GENERATED ALWAYS AS (width * 2) STORED, tags text[], unit unit) PARTITION BY RANGE (day)
+CREATE TABLE measures_0 PARTITION OF measures FOR VALUES FROM (0) TO (1)
+CREATE TABLE measures_1 PARTITION OF measures FOR VALUES FROM (1) TO (2)
+CREATE TABLE measures_2 PARTITION OF measures FOR VALUES FROM (2) TO (3)
+CREATE TRIGGER measures_updated BEFORE UPDATE OF width ON measures FOR EACH ROW EXECUTE FUNCTION return_new_row()

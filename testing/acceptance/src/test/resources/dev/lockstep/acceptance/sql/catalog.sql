@@ -19,7 +19,7 @@ SELECT inhrelid::regclass::text FROM pg_inherits
 SELECT c.relname, pg_get_expr(c.relpartbound, c.oid) FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid JOIN pg_class p ON p.oid = inhparent WHERE p.relname = 'counters'
 SELECT pg_get_indexdef(indexrelid), indisvalid FROM pg_index JOIN pg_class c ON c.oid = indrelid WHERE c.relname ILIKE 'events%'
 SELECT conname, contype, conrelid::regclass::text, pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 'public'::regnamespace
-SELECT count(*) FROM pg_trigger
+SELECT count(*) FROM pg_trigger WHERE tgname <> 'measures_updated'
 SELECT to_regclass('public.events')::text, to_regclass('events_2')::text
 SELECT to_regclass('public.events')::text, to_regclass('kinds')::text, to_regclass('missing')::text
 SELECT pg_relation_size('events_2')
