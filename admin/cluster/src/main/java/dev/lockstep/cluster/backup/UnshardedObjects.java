@@ -51,6 +51,10 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
   private static final Pattern REFRESH_ENTRY =
       Pattern.compile("\\d+; \\d+ \\d+ MATERIALIZED VIEW DATA .*");
 
+  /** Release 0.2.0 dumped the regclass of a sharded relation with its internal namespace. */
+  private static final Pattern SHARDED_REFERENCE_ERROR =
+      Pattern.compile("COPY .*, column .*\"\\{?lockstep_t[0-9]+\\.");
+
   private static final String CLIENT_SEARCH_PATH = "public";
 
   /** Rows are loaded before policies apply, but a materialized view is refreshed after that. */
@@ -87,7 +91,8 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
    * Restores all but the shared objects directly on {@code homeShard}. A gateway would refuse or
    * reinterpret what a routine has created there, and limits the size of a row.
    *
-   * @return the errors of the materialized views, whose queries can fail on later rows
+   * @return the errors of the materialized views, whose queries can fail on later rows, and of the
+   *     tables that refer to a sharded relation
    */
   List<String> restoreObjects(
       SqlEndpoint gateway,
@@ -100,7 +105,7 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
         DumpArchive.listEntries(installation, file, homeShard).stream()
             .filter(INTERNAL_ENTRY.asMatchPredicate().negate())
             .toList();
-    List<String> refreshErrors = new ArrayList<>();
+    List<String> errors = new ArrayList<>();
     for (int index = 0; index < entries.size(); ) {
       EntryKind kind = classifyEntry(entries.get(index));
       List<String> group =
@@ -113,16 +118,16 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
                 .restoreEntries(group, readDefinitionPath(homeShard));
         case DEFINITION -> home.restoreEntries(group, readDefinitionPath(homeShard), HOME_OPTIONS);
         case EVALUATING -> home.restoreEntries(group, CLIENT_SEARCH_PATH, HOME_OPTIONS);
-        case ROWS -> loadTables(home, group, filesByOid, checks);
+        case ROWS -> errors.addAll(loadTables(home, group, filesByOid, checks));
         case TRIGGER -> {
           UnshardedPrivileges.grantTriggerFunctions(gateway, home.readPostDataScript());
           home.restoreEntries(group, readDefinitionPath(homeShard), HOME_OPTIONS);
         }
-        case REFRESH -> refreshErrors.addAll(refreshViews(home, group));
+        case REFRESH -> errors.addAll(refreshViews(home, group));
       }
       index += group.size();
     }
-    return refreshErrors;
+    return errors;
   }
 
   private static OverloadedBuiltins readOverloads(SqlEndpoint homeShard, List<String> entries)
@@ -160,7 +165,7 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
   }
 
   /** The third field of an entry is the OID of its table. */
-  private void loadTables(
+  private List<String> loadTables(
       DumpArchive home,
       List<String> entries,
       Map<Long, UnshardedFile> filesByOid,
@@ -184,9 +189,9 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
         loadFile(home.endpoint(), file);
       }
     }
-    if (!archivedEntries.isEmpty()) {
-      loadRows(home, archivedEntries, checks);
-    }
+    return archivedEntries.isEmpty()
+        ? List.of()
+        : loadArchivedTables(home, archivedEntries, checks);
   }
 
   private void loadFile(SqlEndpoint homeShard, UnshardedFile file)
@@ -195,6 +200,31 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
       new RowLoader(directory)
           .loadRows(shard, file.relation(), file.ordinaryColumns(), file.rows());
     }
+  }
+
+  /** Returns the errors of the tables that stay empty because they refer to a sharded relation. */
+  private static List<String> loadArchivedTables(
+      DumpArchive home, List<String> entries, SuspendedChecks checks)
+      throws SQLException, IOException, InterruptedException {
+    try {
+      loadRows(home, entries, checks);
+      return List.of();
+    } catch (DumpArchive.StatementException failure) {
+      if (!SHARDED_REFERENCE_ERROR.matcher(String.valueOf(failure.getMessage())).find()) {
+        throw failure;
+      } else if (entries.size() == 1) {
+        return List.of(
+            "%s is missing, because it has the regclass of a sharded relation; pg_restore --data-only --table prints those rows: %s"
+                .formatted(
+                    entries.getFirst().substring(entries.getFirst().indexOf("TABLE DATA")),
+                    failure.getMessage()));
+      }
+    }
+    List<String> errors = new ArrayList<>();
+    for (String entry : entries) {
+      errors.addAll(loadArchivedTables(home, List.of(entry), checks));
+    }
+    return errors;
   }
 
   private static void loadRows(DumpArchive home, List<String> entries, SuspendedChecks checks)

@@ -221,13 +221,15 @@ class BackupTest {
   /** Release 0.2.0 wrote this backup, whose table retention has the regclass of events. */
   @Test
   void restoresAStoredRegclassOfAShardedTable() throws Exception {
-    try (TestCluster target = TestCluster.startMinimal(1)) {
+    try (TestCluster target = TestCluster.startMinimal(1);
+        Connection restored = target.connectToGateway()) {
       CommandOutput output = target.runCli("restore", "src/test/resources/backup-with-regclass");
       if (output.exitCode() != 0) {
-        assertThat(output.stderr()).contains("COPY retention");
+        assertThat(output.stderr()).contains("TABLE DATA public retention", "is missing");
       }
+      assertThat(queryText(restored, "SELECT count(*) FROM events")).isEqualTo("0");
       OpenBug.expectFailure(
-          "operator4-4: a stored regclass of a sharded table fails the restore",
+          "operator4-4: a restore omits the rows of a table with the regclass of a sharded one",
           AssertionError.class,
           () -> assertSuccess(output));
     }
