@@ -1,45 +1,35 @@
 package dev.lockstep.shard.control;
 
-import dev.lockstep.client.MetadataClient;
-import dev.lockstep.client.MetadataUnavailableException;
-import dev.lockstep.core.metadata.Query;
-import dev.lockstep.shard.primary.PrimaryContext;
-import java.time.Duration;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import dev.lockstep.core.metadata.ClusterTimeline;
+import java.util.function.Supplier;
 
 /**
  * Excludes clients from an old copy until accept-data-loss has repaired its sequences and routines.
  * A loss is accepted only during an election, so an open gate stays open for the primary's term.
  */
 final class LossRepairGate {
-  private static final Logger LOG = LoggerFactory.getLogger(LossRepairGate.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
-
-  private final MetadataClient metadata;
+  private final Supplier<ClusterTimeline> timelineReader;
   private final int shardId;
   private volatile boolean isClosed;
-  private volatile boolean isPolling;
 
-  LossRepairGate(MetadataClient metadata, PrimaryContext primary) {
-    this.metadata = metadata;
-    this.shardId = primary.shardId();
-    this.isPolling = !primary.isExternal();
+  /**
+   * Propagates a failure of {@code timelineReader}, so that the primary repeats its start. An
+   * earlier step of that start also requires the metadata.
+   */
+  LossRepairGate(Supplier<ClusterTimeline> timelineReader, int shardId, boolean isExternal) {
+    this.timelineReader = timelineReader;
+    this.shardId = shardId;
+    this.isClosed = !isExternal && timelineReader.get().isRepairPending(shardId);
   }
 
   boolean isClosed() {
     return isClosed;
   }
 
-  /** Without a quorum the gate keeps its state, so that an ordinary failover does not need one. */
+  /** Reads the timeline only while the gate is closed. It stays closed if that read throws. */
   void refreshState() {
-    if (isPolling) {
-      try {
-        isClosed = metadata.query(new Query.GetTimeline(), TIMEOUT).isRepairPending(shardId);
-        isPolling = isClosed;
-      } catch (MetadataUnavailableException failure) {
-        LOG.warn("shard={} cannot check for a pending repair: {}", shardId, failure.getMessage());
-      }
+    if (isClosed && !timelineReader.get().isRepairPending(shardId)) {
+      isClosed = false;
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.core.participant.OperationScheduler;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The services that run while a replica is the primary of its shard in one term. */
 final class ShardPrimary implements AutoCloseable {
+  private static final Duration TIMELINE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
 
   /** An idle primary renews at every third interval, so its lease is valid for the next client. */
@@ -74,8 +76,11 @@ final class ShardPrimary implements AutoCloseable {
       throws SQLException, IOException {
     PrimaryContext primary = environment.primary();
     String name = "shard=" + primary.shardId();
-    repairGate = new LossRepairGate(metadata, primary);
-    repairGate.refreshState();
+    repairGate =
+        new LossRepairGate(
+            () -> metadata.query(new Query.GetTimeline(), TIMELINE_TIMEOUT),
+            primary.shardId(),
+            primary.isExternal());
     ChangeEngine engine = new ChangeEngine(environment);
     this.store = store;
     state =
