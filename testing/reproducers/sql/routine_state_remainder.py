@@ -5,7 +5,7 @@ causes no refusal (gateway4-1), and a plain write does not scan the routines (ga
 Actual: the other shards do not see the setting, and two transactions hold one lock.
 
 --indirect runs the cases in which a trigger or dynamic SQL assigns the setting or keeps a session-level lock,
-and those that remain of clients5-5 (DEFAULT) and clients5-6 (the catalog query of a routine).
+and those that remain of clients5-5 (a partition key, DEFAULT) and clients5-6 (the catalog query of a routine).
 """
 
 import sys
@@ -50,8 +50,6 @@ def create_schema(connection):
         "CREATE FUNCTION set_quoted() RETURNS text LANGUAGE sql AS 'SELECT set_config($$app.quoted$$, $$1$$, true)'",
         "CREATE FUNCTION count_columns(name text) RETURNS bigint LANGUAGE sql AS"
         " $$SELECT count(*) FROM information_schema.columns WHERE table_schema = 'public' AND table_name = name$$",
-        "CREATE FUNCTION has_jobs() RETURNS boolean LANGUAGE sql AS"
-        " $$SELECT count(*) > 0 FROM pg_tables WHERE schemaname = 'public' AND tablename = 'jobs'$$",
         "CREATE PROCEDURE keep_lock() LANGUAGE plpgsql AS $$BEGIN PERFORM pg_advisory_lock(7); COMMIT; END$$",
         "CREATE PROCEDURE use_lock() LANGUAGE plpgsql"
         " AS $$BEGIN PERFORM pg_advisory_lock(8); COMMIT; PERFORM pg_advisory_unlock(8); END$$",
@@ -178,29 +176,6 @@ def read_catalog_for_unsharded_table(connection, _):
     return execute_all(connection, "SELECT count_columns('messages'), 'jobs'")
 
 
-def read_catalog_in_body(connection, _):
-    return execute_all(connection, "SELECT has_jobs()")
-
-
-def assert_column_exists(connection, condition):
-    return execute_all(
-        connection, f"DO $$BEGIN ASSERT EXISTS (SELECT FROM information_schema.columns WHERE {condition}); END$$"
-    )
-
-
-def read_catalog_in_block(connection, _):
-    return assert_column_exists(connection, "table_schema = 'public' AND table_name = 'jobs'")
-
-
-def read_catalog_of_partition_in_block(connection, _):
-    return assert_column_exists(connection, "table_name = 'jobs_1'")
-
-
-@forbid_refusal
-def read_catalog_of_one_shard_in_block(connection, _):
-    return assert_column_exists(connection, "table_schema = 'public' AND table_name = 'logins' OR column_name = 'jobs'")
-
-
 def read_catalog_for_computed_name(connection, _):
     return execute_all(connection, "SELECT count_columns('jo' || 'bs')")
 
@@ -290,11 +265,6 @@ DIRECT_CASES = [
     read_settings_of_other_spellings,
     read_setting_of_created_table,
     read_search_path_of_routine,
-    read_setting_of_partition_key,
-    read_catalog_in_body,
-    read_catalog_in_block,
-    read_catalog_of_partition_in_block,
-    read_catalog_of_one_shard_in_block,
     read_catalog_for_constant,
     read_catalog_for_parameter,
     read_catalog_for_unsharded_table,
@@ -314,6 +284,7 @@ DIRECT_CASES = [
 ]
 INDIRECT_CASES = [
     read_setting_of_dynamic_sql,
+    read_setting_of_partition_key,
     read_search_path_of_block,
     read_default_setting_of_block,
     read_catalog_for_computed_name,

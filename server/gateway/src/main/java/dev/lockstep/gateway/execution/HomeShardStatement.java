@@ -83,13 +83,9 @@ record HomeShardStatement(Session session, BoundStatement statement, int rowLimi
 
   /** A single statement that runs in a block leaves only locks, which the follower finds. */
   private void checkRoutineState(boolean commitsItself) {
-    if (isInvocation()) {
-      RoutineStateGuard guard = new RoutineStateGuard(session);
-      TokenRange tokens = TokenRange.tokenize(statement.template().sql());
-      guard.checkCatalogReads(tokens);
-      if (commitsItself || !session.getTransaction().isSingleStatement()) {
-        guard.checkInvocation(tokens, commitsItself);
-      }
+    if (isInvocation() && (commitsItself || !session.getTransaction().isSingleStatement())) {
+      new RoutineStateGuard(session)
+          .checkInvocation(TokenRange.tokenize(statement.template().sql()), commitsItself);
     }
   }
 

@@ -196,7 +196,9 @@ final class QueryExecutor {
         && !query.requiresTriggerCheck()) {
       transaction.getParticipants().markAppendOnly();
     }
-    followsRoutines = routineGuard.checkQuery(execution, query, getFirstShardId(route), route);
+    followsRoutines =
+        routineGuard.checkQuery(
+            execution, query, getFirstShardId(route), route instanceof Route.SingleShard);
     Result result;
     try {
       result =

@@ -28,7 +28,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -53,7 +52,7 @@ final class RoutineEffects {
   /** PostgreSQL restores {@code restoredSettings}, those of the SET clause, on return. */
   private record Body(String source, List<String> restoredSettings) {}
 
-  static final Set<String> PARTIAL_CATALOGS =
+  private static final Set<String> PARTIAL_CATALOGS =
       Set.of("information_schema", "pg_indexes", "pg_inherits", "pg_tables", "to_regclass");
   private static final Pattern LOCK_FUNCTION =
       Pattern.compile("pg_(try_)?advisory_(xact_)?lock(_shared)?");
@@ -148,12 +147,8 @@ final class RoutineEffects {
     return effects;
   }
 
-  /**
-   * Returns the effects of {@code calls}, with one query on {@code shard} per nesting level. Passes
-   * each body to {@code bodyCheck}.
-   */
-  static Set<Effect> readEffects(
-      ShardSession shard, Set<Call> calls, Consumer<TokenRange> bodyCheck) {
+  /** Returns the effects of {@code calls}, with one query on {@code shard} per nesting level. */
+  static Set<Effect> readEffects(ShardSession shard, Set<Call> calls) {
     Set<Effect> effects = EnumSet.noneOf(Effect.class);
     Set<Call> visitedCalls = new HashSet<>(calls);
     List<Call> pendingCalls = new ArrayList<>(calls);
@@ -162,7 +157,6 @@ final class RoutineEffects {
       pendingCalls.clear();
       for (Body body : bodies) {
         TokenRange code = tokenizeBody(body.source());
-        bodyCheck.accept(code);
         effects.addAll(findOwnEffects(code, body.restoredSettings()));
         for (Call call : findCalls(code)) {
           if (visitedCalls.add(call)) {

@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.execution.RoutineEffects.Call;
 import dev.lockstep.gateway.execution.RoutineEffects.Effect;
 import dev.lockstep.gateway.routing.PlannedQuery;
@@ -7,10 +9,10 @@ import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.ObjectModification;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.route.QueryPlan;
-import dev.lockstep.sql.route.Route;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +57,7 @@ final class RoutineStateGuard {
   }
 
   /** Returns whether the query's routines can change the session's state on {@code shardId}. */
-  boolean checkQuery(Execution execution, PlannedQuery query, int shardId, Route route) {
-    boolean isSingleShard = route instanceof Route.SingleShard;
+  boolean checkQuery(Execution execution, PlannedQuery query, int shardId, boolean isSingleShard) {
     QueryPlan plan = query.plan();
     boolean usesRows = !plan.getTables().isEmpty() && !plan.readsOnlyCatalog();
     boolean isSharded = usesRows || (plan.readsOnlyCatalog() && shardId != Session.HOME_SHARD_ID);
@@ -66,46 +68,30 @@ final class RoutineStateGuard {
       return false;
     }
     TokenRange tokens = TokenRange.tokenize(execution.statement().getStatement().sql());
-    Set<Call> calls = RoutineEffects.findCalls(tokens);
-    Set<Effect> effects = getEffects(shardId, isSingleShard, calls);
-    if (usesRows
-        && effects.contains(Effect.SETTING)
-        && !session.getTransaction().isSingleStatement()
-        && route instanceof Route.SingleShard single) {
-      checkKeyRoutines(shardId, calls, single.statement().sql());
-    }
+    Set<Effect> effects = getEffects(shardId, isSingleShard, RoutineEffects.findCalls(tokens));
     if (isSharded) {
       checkShardedStatement(effects, isSingleShard);
     }
     if (!usesRows && effects.contains(Effect.CATALOG_READ)) {
-      createCatalogCheck()
-          .checkArguments(RoutineEffects.findTextArguments(tokens, execution.parameters()));
+      checkNoShardedName(tokens, execution.parameters());
     }
     markComputedSetting(effects);
     return effects.stream().anyMatch(effect -> effect != Effect.CATALOG_READ);
   }
 
-  private RoutineCatalogCheck createCatalogCheck() {
-    return new RoutineCatalogCheck(session.getServices().statements().getRouter().getCatalog());
-  }
-
-  /**
-   * The gateway has evaluated the {@code calls} that {@code shardSql} lacks, for a partition key.
-   */
-  private void checkKeyRoutines(int shardId, Set<Call> calls, String shardSql) {
-    Set<Call> keyCalls = new HashSet<>(calls);
-    keyCalls.removeAll(RoutineEffects.findCalls(TokenRange.tokenize(shardSql)));
-    if (getEffects(shardId, true, keyCalls).contains(Effect.SETTING)) {
-      throw SqlException.createUnsupported(
-          "a routine that computes a partition key cannot change a setting",
-          "Call the routine in a separate statement, and pass its result.");
-    }
-  }
-
-  /** Examines the code of a DO block, without the routines that it calls. */
-  void checkCatalogReads(TokenRange statement) {
-    if (statement.get(0).isWord("do")) {
-      listCode(statement).forEach(createCatalogCheck()::checkCode);
+  /** An adopted table has its own name in the catalog of each server. */
+  private void checkNoShardedName(TokenRange tokens, List<Parameter> parameters) {
+    Set<String> names = RoutineEffects.findTextArguments(tokens, parameters);
+    for (Table table : session.getServices().statements().getRouter().getCatalog().tables()) {
+      if (!table.isAdopted()
+          && Stream.concat(
+                  Stream.of(table.name()), table.partitions().stream().map(Partition::name))
+              .anyMatch(name -> names.contains(name) || names.contains("public." + name))) {
+        throw SqlException.createUnsupported(
+            "a routine of this statement reads the catalog of one shard, which does not describe sharded table \"%s\""
+                .formatted(table.name()),
+            "Send the routine's catalog query as a statement.");
+      }
     }
   }
 
@@ -184,12 +170,10 @@ final class RoutineStateGuard {
         || (joinsShard && transaction.getIsolationLevel().startsWith("read "))) {
       participants.joinForQuery(List.of(shardId));
       return RoutineEffects.readEffects(
-          participants.getSession(shardId, !transaction.isSingleStatement()),
-          calls,
-          createCatalogCheck()::checkCode);
+          participants.getSession(shardId, !transaction.isSingleStatement()), calls);
     }
     try (ShardSession shard = session.openShardSession(shardId)) {
-      return RoutineEffects.readEffects(shard, calls, createCatalogCheck()::checkCode);
+      return RoutineEffects.readEffects(shard, calls);
     }
   }
 }
