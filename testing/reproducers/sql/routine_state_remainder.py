@@ -5,7 +5,7 @@ causes no refusal (gateway4-1), and a plain write does not scan the routines (ga
 Actual: the other shards do not see the setting, and two transactions hold one lock.
 
 --indirect runs the cases in which a trigger or dynamic SQL assigns the setting or keeps a session-level lock,
-and those that remain of clients5-5 (a partition key, DEFAULT) and clients5-6 (the catalog query of a routine).
+and those that remain of clients5-5 (DEFAULT) and clients5-6 (the catalog query of a routine).
 """
 
 import sys
@@ -265,6 +265,7 @@ DIRECT_CASES = [
     read_settings_of_other_spellings,
     read_setting_of_created_table,
     read_search_path_of_routine,
+    read_setting_of_partition_key,
     read_catalog_for_constant,
     read_catalog_for_parameter,
     read_catalog_for_unsharded_table,
@@ -284,7 +285,6 @@ DIRECT_CASES = [
 ]
 INDIRECT_CASES = [
     read_setting_of_dynamic_sql,
-    read_setting_of_partition_key,
     read_search_path_of_block,
     read_default_setting_of_block,
     read_catalog_for_computed_name,

@@ -196,9 +196,7 @@ final class QueryExecutor {
         && !query.requiresTriggerCheck()) {
       transaction.getParticipants().markAppendOnly();
     }
-    followsRoutines =
-        routineGuard.checkQuery(
-            execution, query, getFirstShardId(route), route instanceof Route.SingleShard);
+    followsRoutines = routineGuard.checkQuery(execution, query, getFirstShardId(route), route);
     Result result;
     try {
       result =

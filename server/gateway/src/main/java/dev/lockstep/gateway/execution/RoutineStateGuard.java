@@ -13,6 +13,7 @@ import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.route.QueryPlan;
+import dev.lockstep.sql.route.Route;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -57,7 +58,8 @@ final class RoutineStateGuard {
   }
 
   /** Returns whether the query's routines can change the session's state on {@code shardId}. */
-  boolean checkQuery(Execution execution, PlannedQuery query, int shardId, boolean isSingleShard) {
+  boolean checkQuery(Execution execution, PlannedQuery query, int shardId, Route route) {
+    boolean isSingleShard = route instanceof Route.SingleShard;
     QueryPlan plan = query.plan();
     boolean usesRows = !plan.getTables().isEmpty() && !plan.readsOnlyCatalog();
     boolean isSharded = usesRows || (plan.readsOnlyCatalog() && shardId != Session.HOME_SHARD_ID);
@@ -68,7 +70,14 @@ final class RoutineStateGuard {
       return false;
     }
     TokenRange tokens = TokenRange.tokenize(execution.statement().getStatement().sql());
-    Set<Effect> effects = getEffects(shardId, isSingleShard, RoutineEffects.findCalls(tokens));
+    Set<Call> calls = RoutineEffects.findCalls(tokens);
+    Set<Effect> effects = getEffects(shardId, isSingleShard, calls);
+    if (usesRows
+        && effects.contains(Effect.SETTING)
+        && !session.getTransaction().isSingleStatement()
+        && route instanceof Route.SingleShard single) {
+      checkKeyRoutines(shardId, calls, single.statement().sql());
+    }
     if (isSharded) {
       checkShardedStatement(effects, isSingleShard);
     }
@@ -77,6 +86,17 @@ final class RoutineStateGuard {
     }
     markComputedSetting(effects);
     return effects.stream().anyMatch(effect -> effect != Effect.CATALOG_READ);
+  }
+
+  /** The {@code calls} that {@code shardSql} lacks were evaluated for a partition key. */
+  private void checkKeyRoutines(int shardId, Set<Call> calls, String shardSql) {
+    Set<Call> keyCalls = new HashSet<>(calls);
+    keyCalls.removeAll(RoutineEffects.findCalls(TokenRange.tokenize(shardSql)));
+    if (getEffects(shardId, true, keyCalls).contains(Effect.SETTING)) {
+      throw SqlException.createUnsupported(
+          "a routine that computes a partition key cannot change a setting",
+          "Call the routine in a separate statement, and pass its result.");
+    }
   }
 
   /** An adopted table has its own name in the catalog of each server. */
