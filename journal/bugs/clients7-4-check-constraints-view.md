@@ -10,4 +10,5 @@
   `listsTheNotNullConstraintsOfAShardedTable` is expected to fail. `information_schema.columns` has these facts.
 - **Limit:** The view has one row for each constraint, as in PostgreSQL 15. PostgreSQL 18 repeats it for each partition.
 
-**Closed later:** these views are refused, and the added rows are gone (`refusesAViewThatWouldOmitShardedTables`). See [wrong answers by cause](../wrong-answers.md).
+**Closed later:** a refusal of these views broke programs of the previous release. `InformationSchema` now gives them the rows of all shards
+(`listsTheCheckAndNotNullConstraintsOfAllShards`, `listsThePartitionsOfAllShards`). See [wrong answers by cause](../wrong-answers.md).

@@ -10,7 +10,8 @@
 **Rejected.** Loading the `regclass` column as text: views on it prevent the later conversion, and a partition can be restored on another
 shard. Skipping the overload check during a restore: `verify` would then fail for the restored cluster.
 
-**Limits.** An existing backup with such a `regclass` stays unrestorable by `restore`. A pair of overloads that 0.2.0 or a single shard
+**Limits.** From an existing backup with such a `regclass`, `restore` loads everything but the rows of that table, and fails with its name. A foreign
+key to that table still ends the restore. A pair of overloads that 0.2.0 or a single shard
 accepted, and of which one is valid on all shards, is restored only into a single shard. No fix exists for that pair: the other shards cannot have
 the overload that depends on a table of shard 0, and would silently call the other one.
 
