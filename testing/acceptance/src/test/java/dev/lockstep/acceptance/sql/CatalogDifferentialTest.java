@@ -276,8 +276,9 @@ class CatalogDifferentialTest {
       assertThat(views).contains("column_options", "routine_table_usage");
       for (String view : views) {
         String query =
-            "SELECT count(*) FROM information_schema.%s v WHERE v::text ~ 'lockstep_t[0-9]'";
-        assertThat(queryNumber(gateway, query.formatted(view))).as(view).isZero();
+            "SELECT count(*) FROM information_schema.%s v WHERE v::text ~ 'lockstep_t[0-9]'"
+                .formatted(view);
+        assertThat(queryNumber(gateway, query)).as(view).isZero();
       }
     }
   }
