@@ -25,7 +25,7 @@ much untested code was wrong: the differential tests cover `pg_stats`, row types
 | Each view of `information_schema` that has rows for partitions is read from their shards. Before version 18, the name of a `NOT NULL` constraint gets its partition's virtual OID. | clients7-4 | `check_constraints` needs every shard that has a partition. |
 | Every constraint of another shard has a virtual OID, and so does the argument of a comment function. | clients7-5, clients4-5, sql7-3 | Over 128 constraints on a partition are refused. |
 | A transaction's writes commit before the wait for its last drop. | core5-6, most of commit7-1 | None |
-| A shard whose repair has failed admits no client, and no primary starts before it has read the timeline. | Most of operator3-6 | The last resort needs `--admit-unrepaired` if no repair can succeed. A quorum loss between a primary's first commit and its start stops that shard. |
+| No primary starts before it has read the timeline. | Part of operator3-6 | A quorum loss between a primary's first commit and its start stops that shard. |
 | A restore continues without the rows that refer to a sharded relation. | Part of operator4-4 | That table must be filled by hand. |
 | A routine of a partition key cannot change a setting. | Part of clients5-5 | One refusal |
 | Only a canonical key identifies a row in a batch. | batch-time | Other writes that return a stored time run one per batch and table. |
@@ -40,6 +40,10 @@ unpartitioned tables. Answering all of them takes 110 lines more.
 
 For clients5-6, the commit "Try a refusal of routines that look a sharded table up by a constant" examined the constants of bodies and `DO` blocks. Its test could
 not create such a routine: the gateway already refuses code that names a sharded relation. The next commit reverts it. Only computed names and listings remain.
+
+For operator3-6, the commit "Admit no client to a shard whose repair has failed" passed its 7 reproducers, including `--source-stays-down`, but
+`ShardDiskLossTest.repeatsTheCommittedChangesThatAnAcceptedCopyLacks` did not finish. The sequences cannot be repaired while a change is BLOCKED, so one rejected row
+keeps the clients of all tables from every repaired shard. It is reverted.
 
 The guess that a primary must start without a quorum was wrong. It records its first commit in the metadata before it serves.
 
@@ -59,7 +63,7 @@ None of these was built.
 | The settings of sql-3 | No privilege covers `SET LOCAL`. The agent would have to cache a graph for each statement and signal its effects, and a computed name could still not be read. |
 | The locks of sql-3 on adopted servers | Lockstep can revoke nothing there. The graph would refuse every write of a table with such a trigger. |
 | commit7-1 | A plain `INSERT` and a batch would have to wait for a prepared transaction with DDL, which a change can delay for hours. |
-| operator3-6 | The pending repair is an event of the bounded timeline, which `metadata recover` does not rebuild. It would have to be stored on the shard. |
+| operator3-6 | The repair of sequences, and the exclusion of clients, would have to be per table. The pending repair is also an event of the bounded timeline, which `metadata recover` does not rebuild. |
 | early-types | Its only alternative is the refusal that failed an ordinary migration. |
 | clients5-6, sql-14, clients-10, sql7-2 | The refusal would hit common forms: a `DO` block that reads `information_schema`, a cast of text to a time, `RESTART` in a migration, and `relid::regclass`. |
 | snapshot-imports, operator4-7 | Their files in `bugs/` show that the server, or the old backup, lacks the information. Refusing every old backup with a generated column would be worse than the result of `pg_restore`. |

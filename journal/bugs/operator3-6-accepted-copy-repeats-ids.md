@@ -14,5 +14,5 @@
 - **Cost:** the command scans each table that owns a sequence, and clients wait for that and for the acceptance of other shards. One metadata
   query when a primary starts. A new metadata command, and an optional field of `AcceptDataLoss`.
 
-**Later:** a shard whose repair has failed admits no client, and `--source-stays-down` passes. A primary that cannot read the timeline repeats
-its start (`LossRepairGateTest`). Only the loss of the timeline's event remains. See [wrong answers by cause](../wrong-answers.md).
+**Later:** a primary that cannot read the timeline repeats its start (`LossRepairGateTest`). Holding clients after a failed repair was built and reverted.
+See [wrong answers by cause](../wrong-answers.md).

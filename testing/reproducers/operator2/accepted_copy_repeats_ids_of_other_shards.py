@@ -20,13 +20,7 @@ from common import Cluster, wait_until
 INSERT_ROWS = "INSERT INTO events (day) SELECT n % 2 FROM generate_series(1, 20) n ORDER BY n RETURNING id"
 INSERT_AGAIN = "INSERT INTO events (day) SELECT 0 FROM generate_series(1, 20)"
 SET_FEE = "CREATE OR REPLACE FUNCTION get_fee() RETURNS int LANGUAGE sql AS 'SELECT {}'"
-ACCEPT_LOSS = (
-    "cluster",
-    "accept-data-loss",
-    0,
-    "--confirm",
-    *(["--admit-unrepaired"] if "--replaced-routine" in sys.argv else []),
-)
+ACCEPT_LOSS = ("cluster", "accept-data-loss", 0, "--confirm")
 CREATE_OVERLOAD = "CREATE FUNCTION get_rate({}) RETURNS int RETURN 1"
 SET_RATE = "CREATE OR REPLACE FUNCTION {}(int) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT $1 * {}'"
 # The copy lacks a change that replaces a sequence (operator5-3), one that requires an old routine (operator5-4), and one
@@ -110,7 +104,7 @@ def run_trial():
             if try_statement(cluster, "SELECT 1 / (get_fee() - 2)"):
                 return True, "shard 0 runs its old routine"
             try_statement(cluster, INSERT_AGAIN)
-            repetition = cluster.run_command(*ACCEPT_LOSS, "--admit-unrepaired")
+            repetition = cluster.run_command(*ACCEPT_LOSS)
             if repetition.returncode != 1 or "overload get_rate(integer)" not in repetition.stderr.replace(
                 "public.", ""
             ):

@@ -40,13 +40,6 @@ final class AcceptDataLossCommand implements Callable<Integer> {
   @Option(names = "--confirm", description = "Without it, the possible loss is only reported.")
   boolean confirmed;
 
-  @Option(
-      names = "--admit-unrepaired",
-      description =
-          "Admits clients even if the repair fails. Ids can then repeat, and routines and"
-              + " privileges can be old.")
-  boolean admitsUnrepaired;
-
   record Report(
       int shardId,
       String node,
@@ -121,17 +114,12 @@ final class AcceptDataLossCommand implements Callable<Integer> {
     return true;
   }
 
-  /**
-   * Repairs this shard and those that still await a repair, and admits clients to those that are
-   * repaired.
-   */
+  /** Repairs this shard and those that still await a repair, and admits clients to them. */
   private int repairShard(ClusterConnection connection) throws InterruptedException {
     var timeline = connection.metadata().query(new Query.GetTimeline());
     List<Integer> pendingIds =
         connection.config().listMemberIds().stream().filter(timeline::isRepairPending).toList();
     int exitCode = repairSharedObjects(connection, shardId);
-    boolean hasRepairedObjects = exitCode == 0;
-    boolean hasRepairedSequences = true;
     try {
       if (!new SequenceRepair(connection).repairSequences()) {
         System.err.println(
@@ -140,22 +128,14 @@ final class AcceptDataLossCommand implements Callable<Integer> {
         return exitCode;
       }
     } catch (SQLException | IOException | IllegalStateException failure) {
-      System.err.println("lockstep: the sequences cannot be advanced: " + failure.getMessage());
-      hasRepairedSequences = false;
+      System.err.println(
+          "lockstep: sequences can repeat ids until a repetition of this command succeeds: "
+              + failure.getMessage());
+      exitCode = 1;
     }
     for (int pendingId : pendingIds) {
-      boolean isRepaired =
-          (pendingId == shardId
-                  ? hasRepairedObjects
-                  : repairSharedObjects(connection, pendingId) == 0)
-              && hasRepairedSequences;
-      exitCode |= isRepaired ? 0 : 1;
-      if (!isRepaired && !admitsUnrepaired) {
-        System.err.printf(
-            "lockstep: shard %d admits no client until this command succeeds for it, or has"
-                + " --admit-unrepaired%n",
-            pendingId);
-        continue;
+      if (pendingId != shardId) {
+        exitCode |= repairSharedObjects(connection, pendingId);
       }
       var _ =
           connection
@@ -163,7 +143,7 @@ final class AcceptDataLossCommand implements Callable<Integer> {
               .execute(
                   new PlacementCommand.FinishLossRepair(pendingId, System.currentTimeMillis()));
     }
-    return hasRepairedSequences ? exitCode : 1;
+    return exitCode;
   }
 
   private static int repairSharedObjects(ClusterConnection connection, int shardId)

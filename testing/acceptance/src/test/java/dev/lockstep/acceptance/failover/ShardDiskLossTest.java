@@ -150,23 +150,6 @@ class ShardDiskLossTest extends LoadedClusterTestBase {
                               .exitCode()
                           == 0);
     }
-    // A shard whose repair has failed admits no client until a repetition succeeds.
-    for (int id : List.of(0, 1, 2)) {
-      await()
-          .atMost(LoadedCluster.TIMEOUT)
-          .until(
-              () ->
-                  !cluster
-                          .getConnection()
-                          .metadata()
-                          .query(new Query.GetTimeline())
-                          .isRepairPending(id)
-                      || cluster
-                              .runCli(
-                                  "cluster", "accept-data-loss", Integer.toString(id), "--confirm")
-                              .exitCode()
-                          == 0);
-    }
   }
 
   @Test
