@@ -216,6 +216,8 @@ final class MoveFixture implements PeerServers, AutoCloseable {
   void commitAndCompare(String lastWrite) throws Exception {
     table.prepareChange(target);
     table.prepareChange(source);
+    // As in SourceHandoff, this suspends the background rounds, which stopWriters could terminate.
+    target.drainSource(0, source.readServerRun(), false);
     executeWrite(lastWrite);
     handOffPartition();
     source.swap(NO_HOOK, SwapGate.NONE);
