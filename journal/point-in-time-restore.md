@@ -121,8 +121,8 @@ It recorded all 29 points that were due. Each figure covers 20 s, and thus two p
 The points do not move p99 beyond the spread of the runs. They add 1 to 5 ms to the maximum. This is a sixth of the main job's rate, on 3 of its 120 shards.
 
 `bin/time-repository` loaded one shard of 2,249 MB, which compresses to 306 MB. Its backup took 8.9 and 9.2 s from the command's start, which is 252 and 244 MB/s: at the target, without a margin.
-The script had a timeout of 85 s, which was too short. It ended a third run before the backup's result, and the other two before the restore's. So the restore's rate on a quiet
-machine is still unmeasured.
+The script had a timeout of 85 s, which was too short. It ended a third run before the backup's result, and the other two before the restore's. The restore was
+[measured later](final-measurements.md#the-restore).
 
 ## S3
 

@@ -39,5 +39,5 @@ This was found by reading, not by a test. A repack now skips closed partitions, 
 ## Under faults
 
 `lockstep chaos --no-resource-faults --seed 11 --duration 150s`, with the weight of repacks raised from 1 to 21, ran on a saturated machine. All 12 changes
-committed, 6 of them repacks, under 35 faults and 40,024 successful operations, with no violation. The write stall of a swap and the speed
-at the reference size are not measured.
+committed, 6 of them repacks, under 35 faults and 40,024 successful operations, with no violation. The [benchmarks](../docs/benchmarks.md#repack-retention-and-revert)
+have its speed and the write latency on one machine.
