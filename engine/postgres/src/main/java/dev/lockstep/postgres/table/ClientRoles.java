@@ -124,7 +124,7 @@ public final class ClientRoles {
       if (isTrue(connection, NestedDdlGuard.IS_MISSING)) {
         Jdbc.execute(connection, NestedDdlGuard.INSTALL_SCRIPT);
       }
-      if (isTrue(connection, MoveTriggerGuard.IS_MISSING)) {
+      if (isTrue(connection, MoveTriggerGuard.IS_OUTDATED)) {
         Jdbc.execute(connection, MoveTriggerGuard.INSTALL_SCRIPT);
       }
       if (isTrue(connection, GeneratedValues.IS_MISSING)) {

@@ -5,15 +5,20 @@ package dev.lockstep.postgres.table;
  * partition. After the handoff, only those triggers keep a write from being lost.
  */
 final class MoveTriggerGuard {
-  static final String IS_MISSING = "to_regproc('lockstep_isolation.guard_move_triggers') IS NULL";
+  static final String IS_OUTDATED =
+      """
+      NOT EXISTS (SELECT FROM pg_proc
+        WHERE oid = to_regproc('lockstep_isolation.guard_move_triggers') AND prosrc ~ 'pg_xact_status')
+      """;
 
   /**
    * Only the source of a move has the function that refuses direct writes. The connections of a
-   * change have its work namespace as their application_name.
+   * change have its work namespace as their application_name. A visible tuple whose writer is in
+   * progress is this transaction's own; a later id alone can be that of another, committed one.
    */
   static final String INSTALL_SCRIPT =
       """
-      CREATE FUNCTION lockstep_isolation.guard_move_triggers() RETURNS event_trigger
+      CREATE OR REPLACE FUNCTION lockstep_isolation.guard_move_triggers() RETURNS event_trigger
       LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
       DECLARE
         prefix text;
@@ -27,7 +32,9 @@ final class MoveTriggerGuard {
               SELECT FROM pg_event_trigger_dropped_objects() WHERE starts_with(address_names[3], prefix));
           ELSE
             is_modified := EXISTS (
-              SELECT FROM pg_trigger WHERE starts_with(tgname, prefix) AND tgenabled <> 'A' AND age(xmin) <= 0);
+              SELECT FROM pg_trigger WHERE starts_with(tgname, prefix) AND tgenabled <> 'A'
+                AND CASE WHEN age(xmin) <= 0 THEN pg_xact_status((pg_current_xact_id()::text::bigint
+                  + age(pg_current_xact_id()::xid) - age(xmin))::text::xid8) = 'in progress' END);
           END IF;
           IF is_modified THEN
             RAISE object_in_use USING
@@ -36,6 +43,8 @@ final class MoveTriggerGuard {
           END IF;
         END LOOP;
       END $$;
+      DROP EVENT TRIGGER IF EXISTS lockstep_guard_move_triggers;
+      DROP EVENT TRIGGER IF EXISTS lockstep_guard_move_trigger_drops;
       CREATE EVENT TRIGGER lockstep_guard_move_triggers ON ddl_command_end WHEN TAG IN ('ALTER TABLE')
       EXECUTE FUNCTION lockstep_isolation.guard_move_triggers();
       CREATE EVENT TRIGGER lockstep_guard_move_trigger_drops ON sql_drop WHEN TAG IN ('DROP TRIGGER')
