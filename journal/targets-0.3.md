@@ -7,10 +7,10 @@ Each row has the latest measurement. **Most were made before the last commits, a
 
 | Target | Latest result | Verdict | What stands in the way |
 |---|---|---|---|
-| Reference run B: valid, within twice the limit | 328 s against a limit of 55, write p99 36 s, at `db101483` ([profile](steal-aware-profile.md)). On quieter hosts 181 s against 50, p99 377 ms, at `bc5b0a84` ([profile](scheduled-profile.md)). One run each; no violation. | Missed | The 2-core hosts are idle for 2 to 4% of their builds, and the change's backends get 22% of them. The tail took 88 s, and five of six handoffs failed. |
-| Reference run A: valid in 30 s, also with `--relocate always` | 32 s against a limit of 8.6, p99 89 ms against 48 before, at `71d63525` ([profile](parallel-moves-profile.md)). Cancelled after 461 s at `5d23728c` ([profile](scheduled-profile.md#change-a-with-a-slow-target-commit-5d23728c)). `--relocate always` was not run. | Missed | The handoff had 16,940 of the 19,500 allowed slow writes. The second run's target lost 3.4 of 8 cores to steal time. |
-| From 90% of the shards to the last: a quarter of the time | B: 88 of 328 s at `db101483`, and 22 of 181 s at `bc5b0a84`. A: 6 of 32 s at `71d63525`, and unfinished at `5d23728c`. | Missed in the latest run of each | Hosts that lost 25 to 55% of their processor time |
-| One disk at 15 MiB/s: 1.5 times the undisturbed time | 1.12 times on 24 shards, one run each, at `b79d2996` ([method](handoff-order.md#with-a-slow-disk)) | Met on 24 shards; not measured on 120 | |
+| Reference run B: valid, within twice the limit | 157 and 131 s against a limit of 46, with a write p99 of 2,048 and 121 ms, at `7e6fdd20` and `8661d79e` ([profile](final-profile.md)). No violation. | Missed: 2.8 times at best, and not valid | The median shard takes 2.3 times the limit on a host that is 14% idle. The handoff and each checkpoint of the busiest shard exceed the latency budget; see [the profile](final-profile.md#what-stands-in-the-way). |
+| Reference run A: valid in 30 s, also with `--relocate always` | 72 and 47 s against a limit of 8.3 to 8.8, with a write p99 of 1,393 and 159 ms; with `--relocate always` and less steal time, 33 s and 45 ms ([profile](final-profile.md)) | Missed | Today's partition moves, which costs a rewrite: its target was ready at second 42. The latency is exceeded as in B. |
+| From 90% of the shards to the last: a quarter of the time | B: 15 of 157 s, and 6.5 of 131. A: 36 of 72 s, and 8 of 47. | Met, except in the first run of A | There, today's partition was last, on a source that had fallen behind its clients. |
+| One disk at 15 MiB/s: 1.5 times the undisturbed time | 1.34 times on 120 shards, together with a starved host, one run each ([faults](final-profile.md#faults)) | Met | |
 | The large run: 150,000 rows/s until READY | Rewrite 160,500, move 147,700, one run each, at `4e1d0d1a` ([method](large-run.md)) | Rewrite met, move missed | The move spent 103 s copying, 152 s on indexes and 103 s on the rest, on a disk that both nodes shared and saturated. |
 | The large run: CPU time and disk bytes per row within 1.3 times those at 2 GB | 23 µs at both sizes; 3.0 against 1.0 kB; the same runs | CPU time met, disk bytes missed | The bytes were not attributed. Only a partition's first 60 s [use `COPY FREEZE`](one-pipeline.md#what-a-crash-loses); later rows write 580 instead of 384 bytes. |
 | Four rows with 1,000 updates/s beside a build of minutes: p99 under 100 ms | At 20 GB, 3.2 s beside a move and 71 s beside a local rewrite; the same runs, before the scheduler. Beside a cached rewrite of 59 s, 52 ms, and 367 ms just after it; one run at `42aa3f2b` ([method](../docs/benchmarks.md#concurrent-changes-and-hot-rows)). | Missed at 20 GB, which was not repeated | A local index build holds a snapshot, which prevents pruning. The move's slow writes coincide with the saturated disk. |
@@ -18,7 +18,7 @@ Each row has the latest measurement. **Most were made before the last commits, a
 | The simulator at 120 shards of 333 GB, with a slow host and a midnight: 1.5 times an even division | Rewrite 1.26, 1.25, 1.22; in place 3.62, 2.82, 3.23; recorded in `42a87938` ([method](move-scheduler.md#the-estimate)) | Rewrite met, in place missed | Reading a partition for a move costs the slow source more than its index build: 0.3 against 0.2 copied rows. |
 | One pipeline, with less source | 1,194 lines added and 808 removed in `85ea1080`, and 69 more removed later ([count](one-pipeline.md#the-source-grew)) | Missed | The two builds shared only about 150 lines. |
 | Smaller fixed costs before the first shard begins | Submitted after 2.8 to 5.8 s in the runs above, against 4.3 and 5.3 at `db3fff21` | No gain shown for B | A copy's Begin still takes 17 s at 1,000 partitions per shard, because [`ATTACH PARTITION` is quadratic](fixed-costs.md#what-stands-in-the-way). |
-| Three runs of each change, two of them valid, one with a cooldown of 600 s; a control run; a comparison with `94a0c09` | None | Not measured | |
+| Three runs of each change, two of them valid, one with a cooldown of 600 s; a control run; a comparison with `94a0c09` | Three of each; one B had faults, and one A `--relocate always`; none valid. A with 600 s; a control of four minutes. | Missed; no comparison with `94a0c09` | |
 
 ## Bulk work near the limit
 
@@ -26,7 +26,7 @@ Each row has the latest measurement. **Most were made before the last commits, a
 |---|---|---|---|
 | A rewrite twice as fast as pg_repack, at 50 and 3,000 writes/s | 1.27 and 0.94 times, at `7e6fdd20`; `db3fff21` had 1.16 and 0.74 ([runs](final-measurements.md#the-rewrite-and-change-a)) | Missed | Three copies write to one disk, whose throughput [falls from 1,000 to 200-400 MB/s](write-stalls.md#what-the-samples-show) after 2 to 4 GB. The backends also do an [estimated](agent-cost.md#what-stands-in-the-way) twice the work of a plain copy. |
 | Over ten such runs, a median write p99 of 50 ms and no write over 250 ms | Six runs: p99 338, 28, 79 ms at 50 writes/s, and 1,024, 70, 1,171 at 3,000. Three had a write over 250 ms, the longest 1.24 s. **At 3,000 writes/s `db3fff21` was better:** 36, 29, 87 ms. | Missed | These runs were not profiled. Earlier stalls began when that disk slowed down, and [continued at the throttle's minimum](write-stalls.md#what-the-samples-show). |
-| The median quiet shard of the reference run: 1.6 times the limit | B: 2.4 at `db101483`. A: 2.0 at `71d63525`. On one triple 2.7 and 1.65, recorded in `60b8ddf9` ([method](quiet-hosts.md)). | Missed | Of two cores, the change's backends get 0.43; replication takes 0.47, the tunnel 0.30, the agent 0.26 and steal time 0.25. |
+| The median quiet shard of the reference run: 1.6 times the limit | B: 2.3. A: 2.4, including 4 s until the submission, at `8661d79e` ([profile](final-profile.md)) | Missed | Of two cores, the change's backends get 0.45; replication and the tunnel take 0.39, the agent 0.28 and steal time 0.16. |
 | 300 GiB/hour per 8-core host, beyond memory | 200, with one replica, at `4e1d0d1a` ([method](large-run.md)). Three replicas were not measured. | Missed | One partition's phases run in sequence: 120 s of copying, 134 s of indexes and 76 s for the rest. |
 | Change A: 1.2 times as long as `SCRIPT_8` | 1.72 times: 2.8, 3.0, 2.8 s against 1.4, 1.8, 1.6, at `7e6fdd20`; `db3fff21` had 2.16 ([runs](final-measurements.md#the-rewrite-and-change-a)) | Missed | It takes 1.2 s longer, which includes planning, validation and the commit; the script has none of these. That time was not divided further. |
 | Another table's write p99 beside 20 concurrent rewrites: 100 ms | Inserts 87, 93, 54 ms and updates 95, 70, 69, at `76fd2e27` ([runs](final-measurements.md#twenty-concurrent-rewrites)) | Met, but no gain: `db3fff21`'s inserts had 54, 41, 47 ms in the same runs | |
@@ -41,8 +41,8 @@ Unless a row names another, the source is [three alternating runs on separate ma
 | The highest rate with p99 under 100 ms: twice the release's, and 150,000 writes/s | 175, 175, 165 thousand against 110, 120, 110, for the cluster; one shard gets 93% | 150,000 met, twice missed | Backends take 19 to 21 µs per write, with a flat profile. Further batches wait for the relation extension lock. |
 | The busiest host's CPU time at 60,000 writes/s: 60% | 66%: 3.71, 3.28, 3.52 cores against 5.35 | Missed | Backends take 1.4 cores, the agent and the tunnel 0.5 each, and replication 0.45. |
 | Write p99 at that rate without two cores: 50 ms | 76, 80 ms against 64, 61 | Missed | Not established: the load generators also paused in that step. |
-| The same through checkpoints | 32, 39, 32 ms | Met | |
-| The longest write at a handoff or swap: 100 ms | The gate alone was closed for 127 ms until the decision, and the target swapped in another 54 ([six shards](busy-shard-builds.md)). At full size it was closed for 122, 238 and 651 ms. | Missed | The last replay round took 95 of the 127 ms. It has [about ten round trips and flushes](short-handoff.md#what-stands-in-the-way). |
+| The same through checkpoints | 32, 39, 32 ms on a small table. At full size, each checkpoint delayed writes by 0.8 to 2.2 s, at `8661d79e`. | Missed at full size | Page images of the random primary key, which the network carries at 120 to 150 MB/s to each standby; see [the profile](final-profile.md#what-stands-in-the-way). |
+| The longest write at a handoff or swap: 100 ms | The gate alone was closed for 127 ms until the decision, and the target swapped in another 54 ([six shards](busy-shard-builds.md)). [At full size](final-profile.md) it was closed for 96 to 541 ms. | Missed | The last replay round took 95 of the 127 ms. It has [about ten round trips and flushes](short-handoff.md#what-stands-in-the-way). |
 | A gateway's CPU time per write: 35 µs | 70, 63, 63 µs at 10,000 writes/s; 45 to 49 at 29,000 | Missed | [System calls](gateway-cpu-time.md#the-gateway) are 36%, and no function has 4%. |
 | Three times the point reads per CPU-second | 7,950, 9,320, 8,310 against 1,890, 2,160, 1,950 | Met | |
 | Half the CPU time for an ORM's transaction | 0.80 of `31357960`'s, recorded in `bfcb96e8` ([method](plain-transactions.md#results)). The later [receipt](commit-receipts.md#cost) adds about 6%. | Missed | 17 socket writes of 19 µs each are three quarters of the target. |
@@ -54,12 +54,12 @@ Unless a row names another, the source is [three alternating runs on separate ma
 
 | Target | Latest result | Verdict | What stands in the way |
 |---|---|---|---|
-| A slow disk: bulk work stops in 2 s, and a handover follows in 10 s | On one machine at 1 MiB/s: 1.0 and 9.1 s, recorded in `5ffb4d2c` ([method](slow-hosts.md#measurements)). On 24 separate shards at 15 MiB/s the handover came in second 17, and a write took 12 s, at `b79d2996` ([method](handoff-order.md#with-a-slow-disk)). | Missed; not measured at full size | A handover now needs [sustained writes of 200 ms](slow-hosts.md#needless-handovers-at-full-size), because the earlier rule caused two needless ones at full size. |
-| A primary with 0.2 cores: the same | 6.1 and 11.8 s on one machine, recorded in `5ffb4d2c` | Missed; not measured at full size | The node's first usable sample took 3.8 s. That was changed, and not measured again. |
+| A slow disk: bulk work stops in 2 s, and a handover follows in 10 s | At full size, about 2 s and 6 s more, at `8661d79e` ([faults](final-profile.md#faults)) | Met in one run, counted from the submission | Its shard's writes still took up to 6 s. |
+| A primary with 0.2 cores: the same | At full size the new primary served after 8.9 s; the longest write of that run took 13 s ([faults](final-profile.md#faults)) | The handover is met; the suspension was not observed | The node stopped answering first. |
 | A failover if only the gateways cannot reach a primary | The reproducer of [core4-4](bugs/core4-4-primary-without-gateways.md) is listed as fixed. | Met; not timed | |
 | A full disk: free WAL, then wait | A checkpoint round removed 29 segments in about a second, and the rewrite committed (`ChangeResourceFaultTest`, [method](full-disk.md#freeing-the-wal)) | Met | |
-| The loss of a zone at 60,000 writes/s: 6 s of slow writes, the longest 4 s | At 80 writes/s per shard on one loaded machine, a lost shard served after 5.0 and 5.8 s, recorded in `5ffb4d2c` ([method](zone-failover.md#results)) | Missed; not measured at full size | A Raft election and the coordinator's takeover run in sequence, for 3.2 to 4.0 s. |
-| No `40003` while the gateway lives | None in `KnownOutcomeTest`, or in 39,660 operations of a chaos run, recorded in `024e21f4` ([method](commit-receipts.md#checks)) | Met; not measured at full size | |
+| The loss of a zone at 60,000 writes/s: 6 s of slow writes, the longest 4 s | 14 s and 6.8 s at full size, at `7e6fdd20`, against 15 and 11.7 ([faults](final-profile.md#faults)) | Missed | The busiest shard served after 4.8 s, and its backlog took 9 s to drain. |
+| No `40003` while the gateway lives | None in that loss of a zone, against 5,967 | Met | |
 | `HOST@ZONE`; a returning zone does not overload the others | Zones are [built](../docs/deployment.md). [Nothing limits the catch-up](zone-failover.md#what-remains). | Placement met, catch-up missed | Not built |
 | The three failures of `FailuresAtScaleTest` on separate machines, at full load | Only [on one machine](local-scale.md) | Not measured | |
 

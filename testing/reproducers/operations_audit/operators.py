@@ -146,7 +146,8 @@ class Operator:
                 try:
                     connection.execute("SET lock_timeout = '700ms'")
                     connection.execute(f"DROP TABLE {name}")
-                    reader.execute("COMMIT")  # Fails if a fault or a swap has ended the reader.
+                    reader.execute("COMMIT")
+                    log_message(f"DROP TABLE {name} ended before its reader")
                     self.violations.append(f"DROP TABLE {name} did not wait for its reader")
                 except psycopg.errors.LockNotAvailable:
                     if reader.execute(f"SELECT count(*) FROM {name}").fetchone()[0] != expected_count:
