@@ -58,6 +58,19 @@ Two leads were dismissed:
 - **279 unclassified `40001` in a chaos run with repacks.** That history was not found, so this is an inference. An earlier one of the same size without a repack (41,287 operations) has 257 of two kinds that
   REPEATABLE READ gives without any change: a concurrent update, and a cross-shard commit since the snapshot. In the audit, the autocommit clients got none in either finished run.
 
+## After the last fixes
+
+The audit ran three more times with seed 1, the first two beside `bin/test`. No snapshot, restored table or archive differed from the record.
+
+| Commit | Statements; snapshots; committed changes | Result |
+|---|--:|---|
+| `a595d09e` | 30,610; 173; 4 | A change was aborted by [a race in the trigger guard](bugs/trigger-guard-race.md), which is fixed. Too few changes ran for the four restores that the audit requires. |
+| `838c8e5f` | 40,419; 159; 6 | Again too few restores. **One `DROP` ended before its reader's `COMMIT`,** which is not explained with certainty; see below. |
+| `838c8e5f` | 42,434; 182; 29 | No violation; ten restored tables |
+
+The audit assumed that the reader's `COMMIT` fails if a fault or a swap has ended its session. A gateway ignores the loss of a session without writes at a `COMMIT`, so that check can give a false alarm. By the neighboring
+log lines, that drop was within seconds of a primary's kill and of a revert's swap. The check is unchanged, and now logs its time.
+
 ## "Done when"
 
 | Issue | Condition | Result |

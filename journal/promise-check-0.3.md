@@ -69,3 +69,15 @@ peak load; network partitions in the zoned runs, where a pause stands for the is
 | A primary whose disk had filled was cloned | `pg_rewind` failed on the full volume | Known issue `full-disk-clone` |
 | A stall of 8.8 s with two paused nodes | In six such faults the longest operation took 3.8, 4.7, 4.7, 6.6, 13.8 and 14.8 s; the first three had the lowest load average. In the 13.8 s, elections began after 2.7 s; the slowest primary then needed 1.8 s until its promotion, 2.2 s for its first commit and 2.9 s to start its services. | No cause found that is specific to two nodes |
 | "all 2 sessions" at a prepare; an ERROR from a deposed source; unlimited cancel connections | Read in the code, and not reproduced. The ERROR is no vote against the change. | Known issues |
+
+## After the last fixes
+
+One run each at `838c8e5f`, after which only documents and a log line of the operations audit changed. They shared the machine with that audit, and at first with `bin/test`. None found a lost or repeated write, or a wrong row or schema.
+
+| Run | Operations | Faults | Committed changes | Result |
+|---|--:|--:|--:|---|
+| Zoned | 77,276 by the script's clients | 24 | 33 | The script's checks found no violation. **`bin/audit` gave no verdict:** its final read of the shards met a planned switchover, and it does not repeat that read. |
+| `chaos --seed 102 --duration 150s` | 35,383 | 22 | 16 | **One violation of P9:** on a full disk, a change was refused with PostgreSQL's own `53100`, which names no node. It had no effect. Known issue `full-disk-refusal`. |
+| `audit --adopted --shards 3 --clients 24 --seconds 75` | 41,750 | Kills, pauses and server crashes | 9 | No violation |
+
+`bin/check-upgrade` from `db3fff21` passed at that commit too.

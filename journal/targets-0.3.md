@@ -106,7 +106,7 @@ Unless a row names another, the source is [three alternating runs on separate ma
 | Target | Latest result | Verdict | What stands in the way |
 |---|---|---|---|
 | An idle cluster of 120 shards: 4 cores | 4.7, 5.1, 4.7 cores for the whole machine, at `42aa3f2b` ([method](final-measurements.md#hot-rows-the-demo-and-the-idle-cost)). The cluster's threads alone had 3.7 and 3.3 against 6.2, recorded in `c37d46c4` ([method](idle-cost.md)). | Missed | The last run was not profiled. In the earlier one, 120 agents took 2.0 to 2.4 cores. |
-| `bin/test` in 25 minutes on 32 cores | 51 minutes, recorded in `e17192fb`, before that commit's changes ([journal](test-run-time.md#then-it-took-51-minutes)) | Missed | The tests need an estimated 55,000 CPU-seconds, or 29 minutes of 32 cores, with a flat profile. |
+| `bin/test` in 25 minutes on 32 cores | 37 minutes at `b79d2996`, on an otherwise idle machine ([journal](test-run-time.md)) | Missed | The tests need an estimated 55,000 CPU-seconds, or 29 minutes of 32 cores, with a flat profile. |
 | The demo in 120 s from a fresh clone | 202 s without the build, one run, at `42aa3f2b` ([journal](final-measurements.md#hot-rows-the-demo-and-the-idle-cost)) | Missed | The change begins after 126 s. [Earlier](local-scale.md#the-demo), starting 360 servers and their agents took 106 s. |
 | Its write p99 under 100 ms, and no write over 1 s | 2.0 and 4.0 s; the same run | Missed | 120 cold agents begin and commit at once on 32 cores. |
 | It works on 2 cores | A demo of 6 shards started in 115 s on two busy cores ([journal](local-scale.md#the-control-nodes-starved)). | Only its start is recorded | |
